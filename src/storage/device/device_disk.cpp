@@ -165,7 +165,8 @@ void DeviceDisk::process_completions(TimePoint now) {
   const Duration total_time = has_paused(now) ? predicted_sum : now - service_start_time_;
   // A read often overtakes the sync of a write, whose data the device has written first. That time stays with the
   // write.
-  const Duration elapsed = in_flight_.front().is_complete ? total_time : std::min(total_time, predicted_sum);
+  const bool is_in_order = in_flight_.front().is_complete;
+  const Duration elapsed = is_in_order ? total_time : std::min(total_time, predicted_sum);
   const double ratio = to_seconds(elapsed) / to_seconds(predicted_sum);
   restart_service(now, total_time - elapsed);
   mean_deviation_ +=
@@ -182,7 +183,9 @@ void DeviceDisk::process_completions(TimePoint now) {
   }
   in_flight_.remove_if([](const Dispatch& dispatch) { return dispatch.is_complete; });
   sample_.predicted_time += predicted_sum;
-  if (in_flight_.empty() || has_overrun_ || sample_.predicted_time >= kMinSampleTime) update_model(now);
+  // A slice that has overtaken another was not measured, so they share a sample.
+  if (in_flight_.empty() || has_overrun_ || (is_in_order && sample_.predicted_time >= kMinSampleTime))
+    update_model(now);
 }
 
 // Reads and writes share the sample's time in proportion to their predictions.

@@ -47,28 +47,43 @@ class ParallelDevice final : public Device {
   TaskScope tasks_;
 };
 
-// As through a file system, a write's sync enters the device's queue only when its data is written.
+// As through a file system, a write's sync enters the device's queue only when its data is written, and the next write
+// only after that sync. A transfer of 4 KiB takes 8 ms.
 class TwoStepWriteDevice final : public Device {
  public:
-  // A transfer of 4 KiB takes 8 ms, and a sync no time of its own.
-  explicit TwoStepWriteDevice(Runtime& runtime)
-      : device_(runtime, {.speed = {.io_time = 0ms, .bytes_per_second = 512'000}, .jitter = 0.5}) {}
+  TwoStepWriteDevice(Runtime& runtime, Duration sync_time)
+      : runtime_(runtime),
+        sync_time_(sync_time),
+        device_(runtime, {.speed = {.io_time = 0ms, .bytes_per_second = 512'000}, .jitter = 0.5}) {}
 
   void start_io(IoKind kind, std::uint64_t modeled_size, Operation operation, Completion on_complete) override {
     if (kind == IoKind::kRead) {
       device_.start_io(kind, modeled_size, std::move(operation), std::move(on_complete));
       return;
     }
-    device_.start_io(
-        kind, modeled_size,
-        [this, operation = std::move(operation), on_complete = std::move(on_complete)](Completion) mutable {
-          device_.start_io(IoKind::kWrite, 0, std::move(operation), std::move(on_complete));
-        },
-        [] {});
+    writes_.emplace_back(std::move(operation), std::move(on_complete));
+    if (writes_.size() == 1) tasks_.spawn(serve_writes());
   }
 
+  bool set_slowdown(double factor) override { return device_.set_slowdown(factor); }
+
  private:
+  Task<> serve_writes() {
+    for (; !writes_.empty(); writes_.pop_front()) {
+      for (const std::uint64_t size : {4 * kKiB, 4 * kKiB * sync_time_.count() / Duration(8ms).count()}) {
+        Signal signal(runtime_);
+        device_.start_io(IoKind::kWrite, size, [](Completion) {}, [&] { signal.notify(); });
+        co_await signal.wait_until(kNever);
+      }
+      writes_.front().first(std::move(writes_.front().second));
+    }
+  }
+
+  Runtime& runtime_;
+  Duration sync_time_;
   SimulatedDevice device_;
+  std::deque<std::pair<Operation, Completion>> writes_;
+  TaskScope tasks_;
 };
 
 class DeviceDiskTest : public testing::Test {
@@ -200,14 +215,25 @@ TEST_F(DeviceDiskTest, ChargesRepairItsMeasuredTime) {
   }
 }
 
-TEST_F(DeviceDiskTest, AReadThatOvertakesASyncDoesNotGetTheTimeOfItsWrite) {
-  create_disk(kHardDisk, std::make_unique<TwoStepWriteDevice>(process_));
+// The parameters are the sync time, and the number of queued writes beside four reads.
+class OvertakingTest : public DeviceDiskTest, public testing::WithParamInterface<std::tuple<Duration, int>> {};
+
+TEST_P(OvertakingTest, ReadsThatOvertakeSyncsKeepTheirOwnTime) {
+  const auto [sync_time, write_count] = GetParam();
+  create_disk(kHardDisk, std::make_unique<TwoStepWriteDevice>(process_, sync_time));
   saturate_disk({}, 4);
-  saturate_disk({.kind = IoKind::kWrite}, 4);
+  saturate_disk({.kind = IoKind::kWrite}, write_count);
   run_for(60s);
-  EXPECT_NEAR(disk_->get_relative_speed(), 1, 0.08);
-  EXPECT_NEAR(to_seconds(disk_->get_cost_model().predict_time(IoKind::kWrite, 4 * kKiB)), 0.008, 0.0008);
+  EXPECT_NEAR(disk_->get_relative_speed(), 1, 0.1);
+  const Duration write_time = disk_->get_cost_model().predict_time(IoKind::kWrite, 4 * kKiB);
+  EXPECT_NEAR(to_seconds(write_time) / to_seconds(8ms + sync_time), 1, 0.1);
+  disk_->set_slowdown(4);
+  run_for(8s);
+  EXPECT_LT(disk_->get_relative_speed(), 0.5);
 }
+
+INSTANTIATE_TEST_SUITE_P(, OvertakingTest,
+                         testing::Combine(testing::Values<Duration>(0ms, 8ms), testing::Values(1, 4, 24)));
 
 TEST_F(DeviceDiskTest, CacheHitsTakeNoTimeAndAreNoSamples) {
   create_disk(kHardDisk, std::make_unique<FileDevice>());
