@@ -40,7 +40,7 @@ consteval std::size_t get_fixed_size() {
   } else if constexpr (StructType<T>) {
     return []<std::size_t... Indexes>(std::index_sequence<Indexes...>) -> std::size_t {
       const bool is_fixed = ((get_fixed_size<boost::pfr::tuple_element_t<Indexes, T>>() > 0) && ...);
-      const std::size_t size = (std::size_t{0} + ... + get_fixed_size<boost::pfr::tuple_element_t<Indexes, T>>());
+      const auto size = (std::size_t{0} + ... + get_fixed_size<boost::pfr::tuple_element_t<Indexes, T>>());
       return is_fixed && size < kLongLength ? size + 1 : 0;
     }(kFieldIndexes<T>);
   } else {

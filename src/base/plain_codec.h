@@ -75,6 +75,13 @@ void visit_encoding(const T& value, Consumer& consume) {
   }
 }
 
+inline void assign_bytes(SharedView& value, std::string_view bytes) { value = SharedView{bytes}; }
+
+inline void assign_bytes(std::string& value, std::string_view bytes) {
+  value.clear();
+  if (!bytes.empty()) value.append(bytes);
+}
+
 }  // namespace detail
 
 template <typename T>
@@ -126,12 +133,7 @@ template <typename T>
   } else if constexpr (std::same_as<T, std::string> || std::same_as<T, SharedView>) {
     std::uint32_t size = 0;
     if (!consume_plain(input, size) || size > input.size()) return false;
-    if constexpr (std::same_as<T, std::string>) {
-      value.clear();
-      if (size > 0) value.append(input.data(), size);
-    } else {
-      value = T{input.substr(0, size)};
-    }
+    detail::assign_bytes(value, {input.data(), size});
     input.remove_prefix(size);
     return true;
   } else if constexpr (detail::OptionalType<T>) {
