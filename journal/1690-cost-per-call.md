@@ -9,7 +9,7 @@ The machine had a load average of 90-170 on 32 cores and no hardware counters, s
 - **Instructions:** callgrind on `tierq bench --runtime sim --threads 1`, with `node-loss.toml` cut to 3 s, one disk per node, one gateway, 30 tenants, 1,000 keys and no fault. Size scale 256.
   The counts are divided by its 15,069 attempts, and include the preload. The simulator and the checker are about 65,000 instructions of each total. There is no kernel and no RocksDB.
 - **Clock reads:** the same scenario on real processes, with a preloaded library that counts `clock_gettime`.
-- **Answers:** `history.csv` of the simulation is identical byte for byte before and after the first five changes.
+- **Answers:** `history.csv` of the simulation is identical byte for byte before and after the first four changes and that of entry 1691, also with the loss of a node.
 
 Valgrind 3.19 cannot read clang's DWARF 5, so run it on a copy after `strip -g`.
 
