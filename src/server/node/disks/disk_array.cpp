@@ -33,6 +33,9 @@ constexpr std::uint64_t kMaxReserveBytes = 128 * kMiB;
 constexpr Duration kProbeTimeout = 2s;
 constexpr int kMaxFailedProbeCount = 4;
 
+// Half of the interval of the node's periodic work, whose CPU time and index writes a probe would otherwise measure.
+constexpr Duration kProbeDelay = 125ms;
+
 // A disk fails if its device completes no I/O for this long. A hard disk may retry a sector for 7 s.
 constexpr Duration kHangTimeout = 10s;
 
@@ -394,8 +397,10 @@ void DiskArray::maintain_disk(std::uint8_t disk_index) {
   free_space(disk_index);
   if (unit.is_probing || !unit.disk->needs_probe()) return;
   unit.is_probing = true;
+  const qos::Feedback feedback{.limit_delay = are_disks_modeled_ ? Duration::zero() : kProbeDelay};
   unit.disk->submit_io(
-      IoKind::kRead, {.io_class = IoClass::kScrub, .modeled_size = 4 * kKiB, .timeout = kProbeTimeout},
+      IoKind::kRead,
+      {.io_class = IoClass::kScrub, .feedback = feedback, .modeled_size = 4 * kKiB, .timeout = kProbeTimeout},
       [this, &unit, disk_index](const Status& status, const qos::Receipt& /*receipt*/, Disk::Completion on_complete) {
         auto on_done = [this, disk_index, on_complete = std::move(on_complete)](const Status& result) mutable {
           on_complete();
