@@ -47,6 +47,12 @@ struct StalledGroup {
   friend bool operator==(const StalledGroup&, const StalledGroup&) = default;
 };
 
+// A member that may lack a shard which a failure domain needs, although it may report the group as complete.
+struct UncertainSlot {
+  GroupId group = 0;
+  std::uint8_t slot = 0;
+};
+
 // A node's state, sent with every heartbeat.
 struct NodeReport {
   Epoch map_epoch = 0;  // The lists below describe the node's groups in this epoch.
@@ -78,7 +84,8 @@ struct NodeReport {
 
   std::optional<StoredTenants> stored_tenants;  // Without a value, the node is taken to follow the table without delay.
 
-  // A member that votes or has a live source has not merged since the last change of any node up to `map_epoch`.
+  // A member that votes or has a live source has not finished a merge that a change up to `map_epoch` or another member
+  // has required, or the node waits for another member to acknowledge such a request.
   bool has_pending_merges = false;
 
   std::vector<StalledGroup> stalled_groups;  // Examined since the last change of any node up to `map_epoch`.
@@ -110,6 +117,8 @@ struct NodeReport {
 
   std::optional<Duration> verification_age;  // No shard of the node has gone unread for longer.
   bool is_scrub_overdue = false;             // That age exceeds the node's `scrub_interval`.
+
+  std::vector<UncertainSlot> uncertain_slots;  // Of any member of the node's groups.
 };
 
 }  // namespace tierq

@@ -78,6 +78,7 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
 
 void NodeServices::handle_map_change(const MapChanges& changes) {
   memberships_.update_memberships(changes, environment_.metadata.store_ids);
+  substitutes_.handle_map_change(changes);
   voted_epochs_.handle_map_change();
   inventory_.handle_map_change();
   purger_.handle_map_change();
@@ -122,6 +123,7 @@ void NodeServices::run_maintenance() {
   if (disks_.has_recovered_disk()) environment_.request_restart();
   records_.flush_confirmations();
   inventory_.run_maintenance();
+  substitutes_.run_maintenance();
   repairer_.request_scheduling();
   usage_keeper_.handle_tick(/*has_quotas=*/environment_.quotas.data.size() > wire::encode(QuotaList()).size());
   if (scrubber_.get_schedule().is_pass_due() && !scrubber_.is_running()) scrubber_.start_pass();
@@ -148,6 +150,7 @@ void NodeServices::fill_report(NodeReport& report) {
     std::ranges::transform(service_time, stats.service_time, service_time.begin(), std::plus());
     report.repair_times.push_back(stats.service_time[static_cast<std::size_t>(IoClass::kRepair)]);
   }
+  substitutes_.describe_requests(report);
   report.activity.queued_count = static_cast<std::uint32_t>(disks_.get_queued_count());
   for (const auto& [group, membership] : memberships_.get_memberships()) {
     report.swept_epoch = std::min(report.swept_epoch, membership->swept_epoch);

@@ -31,6 +31,8 @@ struct MergeReply {
   std::int64_t shard_bytes = 0;  // Of all slots together, by the member's records.
 
   VotedEpochs voted_epochs;
+
+  bool tracks_substitutes = false;  // The member sends `RequireMerge`. Earlier releases do not.
 };
 
 // Asks for one page of records. If the page has `digest`, the reply leaves it out. Without `digest`, it is a copy.
@@ -60,6 +62,20 @@ struct CompareRecords {
   std::uint32_t hint_count = 0;
   std::optional<RecordDigest> location_digest;  // Must match too, if set.
   bool accepts_joining = false;
+};
+
+// Names the groups in which the sender has voted for a record whose shard `member` may lack. That node merges those
+// whose digests differ from its own, and replies once the leader has a report that it made afterwards.
+struct RequireMerge {
+  static constexpr MessageType kType = MessageType::kRequireMerge;
+  using Reply = EmptyReply;
+
+  struct Entry {
+    GroupId group = 0;
+    std::optional<RecordDigests> digests;  // No value differs from any.
+  };
+  NodeId member = 0;  // Any other receiver forwards the request to it.
+  std::vector<Entry> entries;
 };
 
 }  // namespace tierq

@@ -243,11 +243,13 @@ class WriteRound {
 
   // A busy node is live, so its refusal is no reason to leave a domain unprotected.
   Result<StoredShards> make_result() {
-    if (is_busy(last_error_) && get_deficit(get_spread({State::kDurable})) > 0 && may_lower_deficit(State::kFailed))
-      return last_error_;
+    const bool has_deficit = get_deficit(get_spread({State::kDurable})) > 0;
+    if (is_busy(last_error_) && has_deficit && may_lower_deficit(State::kFailed)) return last_error_;
     StoredShards stored;
     for (const Write& write : writes_) {
-      if (write.state != State::kFailed) stored.locations.push_back(write.location);
+      // The voters learn of a deficit from the locations, so those must not hide it.
+      if (has_deficit ? write.state == State::kDurable : write.state != State::kFailed)
+        stored.locations.push_back(write.location);
       if (write.state == State::kDurable) stored.durable.push_back(write.location);
     }
     return stored;

@@ -98,6 +98,56 @@ TEST_F(FailureDomainTest, WritesGoOnAndTheStatusNamesTheRacksThatCannotBeProtect
   EXPECT_EQ(count_min_outside_shards(), 6);
 }
 
+// Only the gateway's link to node 1 is cut. The parameters are the number of nodes, and whether the gateway restarts
+// before its link returns.
+class MissedCommitRackTest : public FailureDomainTest,
+                             public testing::WithParamInterface<std::tuple<std::size_t, bool>> {};
+INSTANTIATE_TEST_SUITE_P(, MissedCommitRackTest, testing::Combine(testing::Values(9, 10, 12), testing::Bool()));
+
+TEST_P(MissedCommitRackTest, EveryObjectSurvivesARackThatTheStatusDoesNotName) {
+  const auto [node_count, restarts_gateway] = GetParam();
+  config_.node.sweep_interval = NodeConfig().sweep_interval;
+  start_in_racks(node_count, 3);
+  SimProcess& gateway = cluster_->get_gateway_process(0);
+  cluster_->get_simulator().get_network().add_partition(std::vector{&gateway},
+                                                        std::vector{&cluster_->get_node_process(1)});
+  run_for(1s);
+  write_keys(kStripeLayout);
+  run_for(20s);
+  if (restarts_gateway) {
+    cluster_->kill_process(gateway);
+    cluster_->heal_partitions();
+    expect_ok(cluster_->restart_process(gateway));
+    run_for(20s);
+  }
+  const std::vector<std::string> racks = fetch_unprotected_racks();
+  const std::string health = monitoring::format_health(fetch_status());
+  for (NodeId node = 2; node < node_count; node += 3) kill_node(node);
+  cluster_->heal_partitions();
+  run_for(5s);
+  EXPECT_THAT(racks, testing::IsEmpty());
+  EXPECT_TRUE(try_reads().ok()) << try_reads() << "; status: " << health;
+}
+
+// The member is never down, and no other node reaches it, so it cannot learn of the writes.
+TEST_F(FailureDomainTest, StatusNamesTheRacksUntilAMemberHasLearnedOfItsMissingShards) {
+  config_.node.sweep_interval = 24h;
+  start_in_racks(9, 3);
+  std::vector<SimProcess*> others{&cluster_->get_gateway_process(0)};
+  for (NodeId node = 1; node < 9; ++node) others.push_back(&cluster_->get_node_process(node));
+  cluster_->get_simulator().get_network().add_partition(others, {&cluster_->get_node_process(0)});
+  run_for(1s);
+  expect_ok(client_->write_key(0, kStripeLayout));
+  const ClusterStatus status = run_task(cluster_->get_admin().get_confirmed_status()).value();
+  EXPECT_THAT(status.outlook.rack.value().unprotected_racks, testing::ElementsAre("rack-1", "rack-2"));
+  run_for(10s);
+  EXPECT_THAT(fetch_unprotected_racks(), testing::ElementsAre("rack-1", "rack-2"));
+  expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0)));
+  cluster_->heal_partitions();
+  ASSERT_TRUE(wait_until([&] { return fetch_unprotected_racks().empty(); }, 10s));
+  EXPECT_EQ(count_outside_shards(0), 6);
+}
+
 // Rack 0 has the only spare node, so the repair of node 1 puts four members there.
 TEST_F(FailureDomainTest, MembersAreSpreadAsRepairAlthoughRebalancingIsPaused) {
   start_in_racks(10, 3, /*out_timeout=*/2s);

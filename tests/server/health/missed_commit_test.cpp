@@ -49,6 +49,15 @@ TEST_F(MissedCommitTest, ShardsOfAnEmptiedSubstituteAreRebuiltOnceTheClusterIsHe
   expect_whole_once_redundant();
 }
 
+TEST_F(MissedCommitTest, VoterReachesAMemberThroughOthers) {
+  write_during_partition();
+  cluster_->get_simulator().get_network().add_partition({&cluster_->get_node_process(0)},
+                                                        {&cluster_->get_node_process(2)});
+  restart_node(11);
+  run_for(1s);
+  expect_whole_once_redundant();
+}
+
 TEST_F(MissedCommitTest, RemovalOfASubstituteCostsNoShard) {
   // The collection after a restart postpones the next one, in which a draining node would notify the members.
   restart_node(11);

@@ -45,6 +45,27 @@ class RackLossRun {
     Status status = write_during_faults();
     if (status.ok()) status = destroy_rack(random_.draw_below(rack_count_));
     if (status.ok()) status = client_.read_all_keys();
+    return summarize_run(status);
+  }
+
+  // Only a gateway's link is cut, so the node stays up, and misses the commits and their notices.
+  CampaignResult run_with_cut_link() {
+    client_.start_writers(0);
+    simulator_.run_for(random_.draw_duration(0ms, 300ms));
+    const auto node = static_cast<NodeId>(random_.draw_below(cluster_.get_node_count()));
+    simulator_.get_network().add_partition({&cluster_.get_gateway_process(0)}, {&cluster_.get_node_process(node)});
+    simulator_.run_for(random_.draw_duration(0ms, 300ms));
+    client_.stop_workers();
+    Status status;
+    for (int round = 0; round < 8 && status.ok(); ++round) {
+      status = check_unnamed_racks();
+      simulator_.run_for(random_.draw_duration(0ms, 500ms));
+    }
+    return summarize_run(status);
+  }
+
+ private:
+  CampaignResult summarize_run(const Status& status) {
     simulator_.cancel_all_tasks();
     result_.add_failure(status);
     result_.add_failure(client_.check_history());
@@ -54,7 +75,18 @@ class RackLossRun {
     return result_;
   }
 
- private:
+  Status check_unnamed_racks() {
+    const Result<ClusterStatus> status = simulator_.run_task(cluster_.get_admin().get_confirmed_status());
+    if (!status.ok()) return status.status();
+    named_racks_ = status->outlook.rack.value_or(RackOutlook{}).unprotected_racks;
+    for (std::uint32_t key = 0; key < kKeyCount; ++key) {
+      const std::string name = RegisterClient::get_key_name(key);
+      if (!read_newest_record(make_tenant_key(tenant_, name)).exists) continue;
+      if (Status result = check_object(name); !result.ok()) return result;
+    }
+    return absl::OkStatus();
+  }
+
   [[nodiscard]] RequestContext make_context() const {
     return {.tenant = tenant_, .deadline = cluster_.get_gateway_process(0).now() + 30s};
   }
@@ -152,6 +184,7 @@ class RackLossRun {
     const Record record = read_newest_record(stored_key);
     const ShardLocations locations = inspector_.find_shards(stored_key, record, 0);
     for (std::size_t rack = 0; rack < rack_count_; ++rack) {
+      if (std::ranges::count(named_racks_, fmt::format("rack-{}", rack)) > 0) continue;
       std::set<std::uint8_t> outside_shards;
       for (const ShardLocation location : locations) {
         if (location.disk.node % rack_count_ != rack && !unreachable_nodes_.contains(location.disk.node))
@@ -191,21 +224,30 @@ class RackLossRun {
   RegisterClient client_;
   DiskInspector inspector_;
   std::set<NodeId> faulty_nodes_;
-  std::set<NodeId> unreachable_nodes_;  // The faulty nodes that are stopped or cut off.
+  std::set<NodeId> unreachable_nodes_;    // The faulty nodes that are stopped or cut off.
+  std::vector<std::string> named_racks_;  // Unprotected according to the last status.
   CampaignResult result_;
 };
 
-}  // namespace
-
-CampaignResult run_rack_campaign(std::uint64_t seed) {
-  Random random(seed);
-  const SimClusterConfig config = draw_config(random);
+CampaignResult run_cluster(const SimClusterConfig& config, Random& random, CampaignResult (RackLossRun::*run)()) {
   const std::unique_ptr<Policy> policy = make_policy("tierq").value();
   SimCluster cluster(config, *policy);
   const Status status = cluster.start();
   const Result<Tenant> tenant = status.ok() ? cluster.add_tenant("campaign") : status;
   if (!tenant.ok()) return {tenant.status()};
-  return RackLossRun(cluster, config, tenant->id, random).run_and_summarize();
+  return (RackLossRun(cluster, config, tenant->id, random).*run)();
+}
+
+}  // namespace
+
+CampaignResult run_rack_campaign(std::uint64_t seed) {
+  Random random(seed);
+  SimClusterConfig config = draw_config(random);
+  CampaignResult result = run_cluster(config, random, &RackLossRun::run_and_summarize);
+  config.node_count = kGroupSize + random.draw_below(2);
+  config.rack_count = 3;
+  result.add_failure(run_cluster(config, random, &RackLossRun::run_with_cut_link).status);
+  return result;
 }
 
 }  // namespace tierq::campaign

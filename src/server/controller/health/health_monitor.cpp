@@ -1,5 +1,7 @@
 #include "server/controller/health/health_monitor.h"
 
+#include <bitset>
+#include <map>
 #include <set>
 
 #include "control/placement/failure_domains.h"
@@ -26,22 +28,46 @@ std::size_t count_shed_classes(const qos::Shedding& shedding) {
   return kSheddingOrder.size() - static_cast<std::size_t>(std::ranges::count(shedding.fitting_fractions, 1.0));
 }
 
+using SlotSet = std::bitset<kGroupSize>;
+
+DomainSpread make_group_spread(const ClusterMap& map, const ReportTable& reports, GroupId id, SlotSet excluded_slots) {
+  const Group& group = map.groups[id];
+  DomainSpread spread(map);
+  for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+    if (!excluded_slots[slot] && map.is_disk_up(group.disks[slot]) && reports.is_complete(id, slot))
+      spread.add_shard(slot, group.disks[slot].node);
+  }
+  for (const auto& [slot, source, is_source_complete] : group.backfills) {
+    if (!excluded_slots[slot] && is_source_complete && map.is_disk_up(source) && map.is_disk_up(group.disks[slot]) &&
+        !reports.is_complete(id, slot) && !reports.lacks_new_shards(id, slot))
+      spread.add_shard(slot, source.node);
+  }
+  return spread;
+}
+
+std::map<GroupId, SlotSet> collect_uncertain_slots(const ClusterMap& map, const ReportTable& reports) {
+  std::map<GroupId, SlotSet> slots;
+  for (std::size_t node = 0; node < map.nodes.size(); ++node) {
+    const NodeReport* report = reports.find_report(static_cast<NodeId>(node));
+    if (report == nullptr || !map.nodes[node].up) continue;
+    for (const auto& [group, slot] : report->uncertain_slots) {
+      if (group < map.groups.size() && slot < kGroupSize) slots[group].set(slot);
+    }
+  }
+  return slots;
+}
+
 // Substitutes may protect a stripe where its group does not, but the controllers do not know their shards.
 std::vector<std::string> list_unprotected_racks(const ClusterMap& map, const ReportTable& reports) {
   std::set<std::string_view> racks;
-  for (GroupId id = 0; id < map.groups.size(); ++id) {
-    const Group& group = map.groups[id];
-    DomainSpread spread(map);
-    for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
-      if (map.is_disk_up(group.disks[slot]) && reports.is_complete(id, slot))
-        spread.add_shard(slot, group.disks[slot].node);
-    }
-    for (const auto& [slot, source, is_source_complete] : group.backfills) {
-      if (is_source_complete && map.is_disk_up(source) && map.is_disk_up(group.disks[slot]) &&
-          !reports.is_complete(id, slot) && !reports.lacks_new_shards(id, slot))
-        spread.add_shard(slot, source.node);
-    }
-    for (const std::string_view rack : spread.list_unprotected_domains()) racks.insert(rack);
+  const auto add_racks = [&](GroupId id, SlotSet excluded_slots) {
+    for (const std::string_view rack : make_group_spread(map, reports, id, excluded_slots).list_unprotected_domains())
+      racks.insert(rack);
+  };
+  for (GroupId id = 0; id < map.groups.size(); ++id) add_racks(id, {});
+  for (const auto& [id, slots] : collect_uncertain_slots(map, reports)) {
+    // A spread names only racks that have one of its shards, so each slot is included once.
+    for (std::size_t slot = 0; slot < kGroupSize; ++slot) add_racks(id, SlotSet(slots).reset(slot));
   }
   return {racks.begin(), racks.end()};
 }

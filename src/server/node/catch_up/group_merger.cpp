@@ -78,8 +78,12 @@ std::size_t GroupMerger::Answers::count_opposing_sources(const Copies& copies, V
 Task<Status> GroupMerger::merge_group(MembershipPtr membership, MergeScope scope) {
   while (std::exchange(membership->is_merging, true)) co_await sleep_for(node_.runtime, kPollInterval);
   const Epoch start_epoch = node_.maps.get_map().epoch;
+  const std::uint32_t required_count = membership->required_merge_count;
   const Status status = co_await catch_up(*membership, scope);
-  if (status.ok()) membership->merged_epoch = start_epoch;
+  if (status.ok()) {
+    membership->merged_epoch = start_epoch;
+    membership->served_merge_count = required_count;
+  }
   // The purge fence may have moved meanwhile.
   if (status.ok()) (co_await purger_.purge_tombstones(*membership)).IgnoreError();
   membership->is_merging = false;
@@ -125,10 +129,11 @@ Task<Result<std::optional<Epoch>>> GroupMerger::merge_recent_changes(Membership&
     if (answers->has_equal_digests()) {
       Result<RecordPage> own_page = node_.records.get_records(membership.membership_interval, request.keys);
       if (own_page.ok() && own_page->next_key) break;
-      // All nine agree, and nothing has changed since, so no merge will need the hints.
+      // All nine agree, and nothing has changed since, so no merge will need the hints or a request.
       if (keys.empty() && answers->replies.size() == kGroupSize - 1 &&
           node_.records.compute_digest(membership.membership_interval, {}) == digest) {
         changes.clear_membership_interval(membership.membership_interval);
+        membership.substituted_slots.reset();
       }
       const Status status = co_await apply_answers(membership, *answers, std::move(own_page), std::nullopt);
       if (!status.ok()) co_return status;
@@ -277,6 +282,8 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
     if (own_state != MemberState::kSynced && sources.is_sufficient() && !disputed_groups_.contains(request.group))
       break;
   }
+  membership.has_tracking_voters =
+      result.replies.size() >= kReadQuorum - 1 && std::ranges::all_of(result.replies, &MergeReply::tracks_substitutes);
   if (!has_enough_sources()) co_await ask_migration_sources(request, joining_nodes, result);
   if (!membership.is_current || membership.group_epoch != request.group_epoch || membership.state != own_state)
     co_return absl::AbortedError("the group changed");

@@ -2,6 +2,7 @@
 
 #include "control/placement/price.h"
 #include "runtime/storage_keys.h"
+#include "server/node/catch_up/substitute_tracker.h"
 #include "server/node/service/key_lister.h"
 #include "server/node/service/record_space.h"
 #include "storage/protocol/abandoned_write.h"
@@ -210,7 +211,8 @@ Status RecordService::check_committable(const CommitRecord& request, Version lat
 }
 
 void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRecord> responder) {
-  const GroupId group = node_.memberships.locate_key(request.key).get_group();
+  const KeyLocation key_location = node_.memberships.locate_key(request.key);
+  const GroupId group = key_location.get_group();
   const Result<Membership*> member = node_.memberships.find_member(group, request.group_epoch);
   const Result<Record> latest =
       member.ok() ? node_.records.get_latest_record((*member)->membership_interval, request.key) : member.status();
@@ -220,6 +222,7 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
   }
 
   if (request.is_last_vote && (*member)->is_merging) (*member)->voted_keys.insert(request.key);
+  const SubstitutedSlots substituted_slots = find_substituted_slots(node_.maps.get_map(), key_location, request.record);
 
   // A record that is not newer still waits for an empty batch: the newer one may not be durable yet.
   bool is_newer = request.record.get_rank() > latest->get_rank();
@@ -248,7 +251,7 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
   if (is_newer)
     node_.records.stage_record(batch, (*member)->membership_interval, request.key, request.record,
                                latest->version == Version{});
-  node_.records.write_batch(std::move(batch), [this, group, is_newer, responder,
+  node_.records.write_batch(std::move(batch), [this, group, is_newer, substituted_slots, responder,
                                                request = std::move(request)](const Status& status) {
     Membership* membership = node_.memberships.find_membership(group);
     if (status.ok() && is_newer) claims_.release_claim(request.key, request.record.get_rank().position.base);
@@ -257,6 +260,7 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
     }
     if (status.ok() && is_newer && membership != nullptr)
       node_.memberships.check_record(*membership, request.key, request.record);
+    if (status.ok() && membership != nullptr) substituted_slots.add_to_membership(*membership);
 
     // The epoch is checked again: a member that joined meanwhile may have scanned this node before the record was
     // durable.

@@ -1,0 +1,185 @@
+#include "server/node/catch_up/substitute_tracker.h"
+
+#include "control/placement/salvage.h"
+#include "net/rpc/call.h"
+#include "runtime/signal.h"
+#include "storage/protocol/node_health.h"
+#include "storage/protocol/stripe_spread.h"
+
+namespace tierq {
+namespace {
+
+// A request waits for a heartbeat and the lease that it earns.
+constexpr Duration kRequestTimeout = 2s;
+constexpr Duration kLeasePollInterval = 50ms;
+constexpr Duration kRetryDelay = 250ms;
+
+}  // namespace
+
+SubstitutedSlots find_substituted_slots(const ClusterMap& map, const KeyLocation& key_location, const Record& record) {
+  std::bitset<kGroupSize> slots;
+  for (std::uint8_t index = 0; index < kGroupSize; ++index)
+    slots[key_location.get_slot(index)] = record.has_shard(index);
+  for (const ShardLocation& location : record.locations) {
+    if (location.disk == key_location.get_member(map, location.shard_index))
+      slots.reset(key_location.get_slot(location.shard_index));
+  }
+  if (slots.none()) return {};
+
+  DomainSpread member_spread = make_spread(map, record.layout);
+  for (std::uint8_t index = 0; index < record.layout.get_shard_count(); ++index)
+    member_spread.add_shard(index, key_location.get_member(map, index).node);
+  // A record keeps the locations of substitutes that were lost during its write.
+  const bool has_lost_substitute = std::ranges::any_of(record.locations, [&](ShardLocation location) {
+    return slots[key_location.get_slot(location.shard_index)] &&
+           (!map.is_disk_up(location.disk) || map.nodes[location.disk.node].boot_epoch > record.version.epoch);
+  });
+  return {slots, has_lost_substitute ||
+                     make_spread(map, record.layout, record.locations).get_deficit() > member_spread.get_deficit()};
+}
+
+SubstituteTracker::SubstituteTracker(NodeState node, rpc::Server& server, std::function<void()> on_merge_required)
+    : node_(node),
+      on_merge_required_(std::move(on_merge_required)),
+      reply_timer_(node.runtime.get_timers(), [this] { send_due_replies(); }) {
+  server.register_handler<RequireMerge>([this](RequireMerge request, auto responder) {
+    request.member == node_.config.id ? serve_request(request, responder)
+                                      : tasks_.spawn(forward_request(std::move(request), responder));
+  });
+}
+
+void SubstituteTracker::handle_map_change(const MapChanges& changes) {
+  if (!changes.is_replaced && changes.nodes.empty()) return;
+  add_write_barrier();
+  for (const auto& [group, membership] : node_.memberships.get_memberships())
+    queue_requests(*membership, membership->substituted_slots);
+}
+
+void SubstituteTracker::run_maintenance() {
+  for (const auto& [group, membership] : node_.memberships.get_memberships())
+    queue_requests(*membership, membership->unprotected_slots);
+}
+
+void SubstituteTracker::queue_requests(Membership& membership, std::bitset<kGroupSize> slots) {
+  if (slots.none()) return;
+  for (std::uint8_t index = 0; index < kGroupSize; ++index) {
+    if (!slots[index] || index == membership.slot) continue;
+    const Slot slot{membership.membership_interval.group, index};
+    queued_slots_.insert(slot);
+    if (membership.unprotected_slots[index]) unprotected_slots_.insert(slot);
+  }
+  membership.substituted_slots &= ~slots;
+  membership.unprotected_slots &= ~slots;
+  if (!queued_slots_.empty() && !std::exchange(is_sending_, true)) tasks_.spawn(send_requests());
+}
+
+void SubstituteTracker::describe_requests(NodeReport& report) const {
+  for (const auto& [group, slot] : unprotected_slots_) report.uncertain_slots.push_back({group, slot});
+  for (const auto& [group, membership] : node_.memberships.get_memberships()) {
+    for (std::uint8_t slot = 0; slot < kGroupSize && membership->unprotected_slots.any(); ++slot) {
+      if (membership->unprotected_slots[slot] && slot != membership->slot)
+        report.uncertain_slots.push_back({group, slot});
+    }
+  }
+  if (is_sending_ || barrier_count_ > 0) report.has_pending_merges = true;
+}
+
+Task<> SubstituteTracker::send_requests() {
+  co_await sleep_for(node_.runtime, 0s);  // The caller is applying a map.
+  while (true) {
+    co_await send_round();
+    absl::erase_if(unprotected_slots_, [this](const Slot& slot) { return !queued_slots_.contains(slot); });
+    if (queued_slots_.empty()) break;
+    co_await sleep_for(node_.runtime, kRetryDelay);
+  }
+  is_sending_ = false;
+}
+
+Task<> SubstituteTracker::send_round() {
+  const ClusterMap& map = node_.maps.get_map();
+  absl::btree_map<NodeId, std::vector<Slot>> slots_by_member;
+  for (const Slot& slot : std::exchange(queued_slots_, {})) {
+    // A member that is down merges all its groups when it returns.
+    const DiskId member = map.groups[slot.first].disks[slot.second];
+    if (map.is_disk_up(member)) slots_by_member[member.node].push_back(slot);
+  }
+  absl::btree_set<NodeId> forwarded_members;
+  rpc::CallSet<RequireMerge> calls(node_.maps.get_client());
+  for (const auto& [member, slots] : slots_by_member) {
+    RequireMerge request{.member = member};
+    for (const auto& [group, slot] : slots) request.entries.push_back({group, compute_digests(group)});
+    const NodeId receiver = select_receiver(member, slots.front().first);
+    if (receiver != member) forwarded_members.insert(member);
+    calls.start_call(member, node_.maps.get_node_peer(receiver), request);
+  }
+  const TimePoint deadline = node_.runtime.now() + kRequestTimeout;
+  while (const auto outcome = co_await calls.wait_for_outcome(deadline)) {
+    // A node of an earlier release merges all its groups after any change.
+    const auto member = static_cast<NodeId>(outcome->tag);
+    if (outcome->result.ok() ||
+        (absl::IsUnimplemented(outcome->result.status()) && !forwarded_members.contains(member)))
+      slots_by_member.erase(member);
+  }
+  failed_members_.clear();
+  for (const auto& [member, slots] : slots_by_member) {
+    failed_members_.insert(member);
+    queued_slots_.insert(slots.begin(), slots.end());
+  }
+}
+
+// The link to `member` may be cut, so a repetition goes through any member of the group.
+NodeId SubstituteTracker::select_receiver(NodeId member, GroupId group) {
+  if (!failed_members_.contains(member)) return member;
+  const DiskId disk = node_.maps.get_map().groups[group].disks[node_.runtime.get_random().draw_below(kGroupSize)];
+  return disk.node != node_.config.id && check_node_usable(node_.maps, disk.node) ? disk.node : member;
+}
+
+Task<> SubstituteTracker::forward_request(RequireMerge request, rpc::Responder<RequireMerge> responder) {
+  if (request.member >= node_.maps.get_map().nodes.size()) {
+    responder.send_error(absl::UnavailableError("the node's map lacks the member of the request"));
+    co_return;
+  }
+  rpc::Peer& peer = node_.maps.get_node_peer(request.member);
+  responder.send_result(co_await rpc::call(peer, std::move(request), node_.runtime.now() + kRequestTimeout));
+}
+
+std::optional<RecordDigests> SubstituteTracker::compute_digests(GroupId group) const {
+  const Membership* membership = node_.memberships.find_membership(group);
+  return membership == nullptr ? std::nullopt : node_.records.compute_digest(membership->membership_interval, {});
+}
+
+void SubstituteTracker::serve_request(const RequireMerge& request, rpc::Responder<RequireMerge> responder) {
+  for (const auto& [group, digests] : request.entries) {
+    Membership* membership = node_.memberships.find_membership(group);
+    if (membership == nullptr || (digests && digests == compute_digests(group))) continue;
+    membership->uncertain_merge_count = ++membership->required_merge_count;
+    on_merge_required_();
+  }
+  add_write_barrier();
+  if (pending_replies_.empty()) reply_timer_.start_at(node_.runtime.now() + kLeasePollInterval);
+  pending_replies_.push_back({node_.runtime.now(), responder});
+}
+
+// Digests cover the staged records, but their shards are checked only once they are durable.
+void SubstituteTracker::add_write_barrier() {
+  if (!node_.records.get_min_staged_epoch()) return;
+  ++barrier_count_;
+  node_.records.write_batch({}, [this](const Status& /*status*/) { --barrier_count_; });
+}
+
+// A lease runs from the sending of a heartbeat that the leader has received.
+void SubstituteTracker::send_due_replies() {
+  for (; !pending_replies_.empty(); pending_replies_.pop_front()) {
+    const auto& [request_time, responder] = pending_replies_.front();
+    if (!node_.maps.lacks_lease(request_time + kLeaseDuration)) {
+      responder.send_reply({});
+    } else if (node_.runtime.now() >= request_time + kRequestTimeout) {
+      responder.send_error(absl::UnavailableError("no leader has acknowledged a later report of the member"));
+    } else {
+      reply_timer_.start_at(node_.runtime.now() + kLeasePollInterval);
+      return;
+    }
+  }
+}
+
+}  // namespace tierq

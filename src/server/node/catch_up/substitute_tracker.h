@@ -1,0 +1,75 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "net/rpc/server.h"
+#include "server/node/node_state.h"
+#include "storage/protocol/merge_messages.h"
+
+namespace tierq {
+
+// The slots that have a shard of a record, but whose members are not among its locations.
+struct SubstitutedSlots {
+  std::bitset<kGroupSize> slots;
+  bool has_deficit = false;  // The record's shards are spread over the failure domains worse than its members.
+
+  // Call once the member's vote for the record is durable.
+  void add_to_membership(Membership& membership) const {
+    membership.substituted_slots |= slots;
+    if (has_deficit) membership.unprotected_slots |= slots;
+  }
+};
+
+SubstitutedSlots find_substituted_slots(const ClusterMap& map, const KeyLocation& key_location, const Record& record);
+
+// A member that has missed a commit and its notice does not know that it lacks a shard. The commit's voters do, so they
+// require that member to merge: after any change of a node, or at once if a failure domain needs the shard. See
+// "Health" in docs/protocol.md.
+//
+// The state is in memory, because all members of a group merge after one of them has restarted.
+class SubstituteTracker {
+ public:
+  // `on_merge_required` runs when a request has raised a `Membership::required_merge_count` of this node.
+  SubstituteTracker(NodeState node, rpc::Server& server, std::function<void()> on_merge_required);
+
+  // Call after `MembershipTable::update_memberships`.
+  void handle_map_change(const MapChanges& changes);
+
+  // Sends the requests for `Membership::unprotected_slots`. Called a few times per second.
+  void run_maintenance();
+
+  // Adds the requests that the leader must not overlook.
+  void describe_requests(NodeReport& report) const;
+
+ private:
+  using Slot = std::pair<GroupId, std::uint8_t>;
+
+  struct PendingReply {
+    TimePoint request_time;
+    rpc::Responder<RequireMerge> responder;
+  };
+
+  void queue_requests(Membership& membership, std::bitset<kGroupSize> slots);
+  Task<> send_requests();
+  Task<> send_round();
+  NodeId select_receiver(NodeId member, GroupId group);
+  Task<> forward_request(RequireMerge request, rpc::Responder<RequireMerge> responder);
+  void serve_request(const RequireMerge& request, rpc::Responder<RequireMerge> responder);
+  void add_write_barrier();
+  void send_due_replies();
+  [[nodiscard]] std::optional<RecordDigests> compute_digests(GroupId group) const;
+
+  NodeState node_;
+  std::function<void()> on_merge_required_;
+  absl::btree_set<Slot> queued_slots_;
+  absl::btree_set<Slot> unprotected_slots_;  // Queued or in flight.
+  absl::btree_set<NodeId> failed_members_;   // In the last round.
+  bool is_sending_ = false;
+  std::size_t barrier_count_ = 0;
+  std::deque<PendingReply> pending_replies_;
+  Timer reply_timer_;
+  TaskScope tasks_;
+};
+
+}  // namespace tierq
