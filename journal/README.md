@@ -615,6 +615,9 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1620](1620-limits-across-changes.md) A limit across its changes
 - [1621](1621-the-ledger-in-etcd.md) The usage ledger in etcd, and a ledger without an age
 - [1622](1622-obsolete-controllers-and-chosen-secrets.md) A controller of 0.5.0, and chosen secrets, before the finalization
+- [1630](1630-scheduling-devices.md) Scheduling devices
+- [1631](1631-cost-model.md) The cost model of a device
+- [1632](1632-measurements-on-block-devices.md) Measurements on block devices
 - [1633](1633-a-replaced-proposal-was-acknowledged.md) A replaced proposal was acknowledged
 - [1680](1680-https-in-whole-steps.md) HTTPS in whole steps
 - [1681](1681-aes-gcm-with-vaes.md) AES-GCM with VAES
