@@ -120,6 +120,17 @@ TEST_F(MembershipLeaseTest, FrozenClocksOfTheGatewayAndFourNodesCauseNoStaleRead
 
 using KnownIssueLease = MembershipLeaseTest;
 
+TEST_F(KnownIssueLease, AGatewayWithARunningClockNoticesFrozenMembers) {
+  partition_old_nodes();
+  for (const NodeId node : old_nodes_) cluster_->get_node_process(node).freeze();
+  change_old_nodes(NodeAction::kDeclareLost);
+  ASSERT_TRUE(wait_until_key_deleted());
+  for (const NodeId node : old_nodes_) cluster_->get_node_process(node).resume();
+  run_for(200ms);
+  const bool is_stale = read_on_old_side().ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
+}
+
 // In a container platform, the earlier processes can still run behind a partition.
 TEST_F(KnownIssueLease, EmptyNodesAtTheSameAddressesTakeNoWriteWithinTheLease) {
   const TimePoint start_time = cluster_->get_simulator().now();

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 
 #include "control/client/recovery_messages.h"
 #include "control/client/tenant_table.h"
@@ -891,6 +892,24 @@ TEST_F(TwoCellQuotaTest, CountsACellAfterAllNodesAndGatewaysThatKnewItsBytesHave
   add_objects(100);
   swap_running_cell(/*restarts_gateway=*/true);
   expect_refusal(try_available_write());
+}
+
+using KnownIssueTwoCellQuota = TwoCellQuotaTest;
+
+TEST_F(KnownIssueTwoCellQuota, CountsACellThatTookWritesWithoutALeader) {
+  kill_cell();
+  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
+    cluster_->kill_process(cluster_->get_controller_process(index));
+  add_objects(100);
+  run_for(5s);
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) kill_node(node);
+  cluster_->kill_process(cluster_->get_gateway_process(0));
+  restart_controllers();
+  restart_cell();
+  run_for(15s);
+  restart_gateway();
+  const Status status = try_available_write();
+  EXPECT_NONFATAL_FAILURE(expect_refusal(status), "OK");
 }
 
 // The parameter tells whether the controllers are cut off from all nodes while the cell takes the writes.

@@ -157,7 +157,7 @@ TEST_F(LostObjectTest, ImportOfARemovedNodesVolumeRestoresTheObject) {
 // The records name the first holders, which get other slots of their groups by the drain.
 TEST_F(LostObjectTest, DrainEndsIfTheLostObjectsAreOlderThanAnExpansion) {
   config_.node_count = 10;
-  config_.controller.groups_per_disk = 20;
+  config_.controller.groups_per_disk = 60;  // About one group in eight gets all four new nodes.
   start_cluster();
   write_objects(0, 200, kStripeLayout);
   for (NodeId node = 10; node < 14; ++node) expect_ok(cluster_->add_node().status());
