@@ -131,7 +131,14 @@ events = [{ at = "1s", action = "kill" }, { at = "5s", action = "slow_disk", fac
     SCOPED_TRACE(scenario.seed);
     const SimulatedRun run(scenario);
     EXPECT_GT(run.get_disk_share(IoClass::kRepair, {4s, 6s}), 0.15);
-    EXPECT_EQ(run.get_usage().repair_backlog_bytes.get_sum({15s, 30s}), 0);
+    EXPECT_LE(run.get_repair_end(), 15s);
+    // Writers may skip the slow disk, which then has a backlog of new shards.
+    const history::RunRecord& record = run.get_record();
+    const NodeId slow_node = record.faults.back().disks.at(0).node;
+    for (std::size_t node = 0; node < record.samples.nodes.size(); ++node) {
+      const auto has_backlog = [](const auto& sample) { return sample.time >= 15s && sample.repair_backlog_bytes > 0; };
+      EXPECT_TRUE(node == slow_node || std::ranges::none_of(record.samples.nodes[node], has_backlog)) << node;
+    }
   }
 }
 

@@ -16,7 +16,7 @@ namespace {
 constexpr std::size_t kRepairWorkerCount = 3;
 constexpr std::size_t kRebalanceWorkerCount = 12;
 
-// For a disk with an urgent slot, whose sources must always find one of its reads queued.
+// For a disk with a slot that `precedes_rebuild`, whose sources must always find one of its reads queued.
 constexpr std::size_t kUrgentWorkerCount = 8;
 
 // The reads of an urgent slot have `kUrgentWeight * kUrgencyFactor ^ urgency`, which exceeds the weight of any backlog.
@@ -47,6 +47,16 @@ std::size_t compute_urgency(const ClusterMap& map, const Membership& membership)
   for (std::size_t slot = 0; slot < membership.slot; ++slot)
     urgency -= map.is_disk_up(group.disks[slot]) && map.is_rebuilding(group, slot) ? 1 : 0;
   return urgency;
+}
+
+// Whether the slot is urgent and another rebuild of its group waits for it. A member that is only down is often
+// restarting, and each restart would waste the reads that the additional workers have in progress.
+bool precedes_rebuild(const ClusterMap& map, const Membership& membership) {
+  if (compute_urgency(map, membership) == 0) return false;
+  const Group& group = map.groups[membership.membership_interval.group];
+  return std::ranges::any_of(group.backfills, [&](const Backfill& backfill) {
+    return backfill.slot > membership.slot && map.is_rebuilding(group, backfill.slot);
+  });
 }
 
 bool has_unclaimed_stripe(const Membership& membership) {
@@ -167,7 +177,7 @@ std::optional<Repairer::Job> Repairer::take_job(const WorkerPool& pool, std::siz
     for (const MembershipPtr& membership : node_.memberships.get_disk_memberships(pool.disk_index)) {
       if (node_.disks.is_full(pool.disk_index) && !membership->is_synced())
         membership->repair_retry_time = now + kMoveDelay;
-      if (needs_urgency && compute_urgency(map, *membership) == 0) continue;
+      if (needs_urgency && !precedes_rebuild(map, *membership)) continue;
       if (!has_work(*membership, pool.is_rebalancing, now)) continue;
       if (!best || get_rank(*membership) > get_rank(*best)) best = membership;
     }
