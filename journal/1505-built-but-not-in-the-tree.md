@@ -5,9 +5,9 @@ Each commit below is an ancestor of main, although its changes are not applied. 
 | Commit | Change | State |
 |---|---|---|
 | f23d6625 | Failure domains for substitutes, the membership lease, `node declare-lost` | 23 tests newly failed, and so did rack seed 10015, one of 2,000. Finished since: see [1600](1600-failure-domains.md) and [1605](1605-the-membership-lease.md). |
-| 104f34b2 and its parent | Causes of `degraded` and `repair_floor` failures, with entries 1560-1562 | Mends six traced realistic seeds. It builds on the next row, and no contiguous campaign was run. |
-| 9bbb2a30, a3ef3804, cb5a60f0; then cb5a60f0 | Claims that bound every interval of a window; credit for unused reservation | Reverted. After a lowering to 100 units/s a tenant completed 3 in a second, stress seed 22 broke `reservation`, and `LostFeedback.WeightsHold*` failed. |
-| 0748df04 | Queue bounds by time, and many gateway threads | Unfinished; continued in 684ef5af. Its report budget works, and its queue bound breaks bursts. |
+| 104f34b2 and its parent | Causes of `degraded` and `repair_floor` failures, with entries 1560-1562 | Mends six traced realistic seeds. It builds on the next row, and no contiguous campaign was run. In the tree since, with [1652](1652-proportion-within-a-shed-tier.md). |
+| 9bbb2a30, a3ef3804, cb5a60f0; then cb5a60f0 | Claims that bound every interval of a window; credit for unused reservation | Reverted. After a lowering to 100 units/s a tenant completed 3 in a second, stress seed 22 broke `reservation`, and `LostFeedback.WeightsHold*` failed. For credit, see [1651](1651-credit-without-a-new-release-level.md). |
+| 0748df04 | Queue bounds by time, and many gateway threads | Unfinished; continued in 684ef5af. Its report budget works, and its queue bound breaks bursts. The report budget is in the tree since. |
 
 ## The baseline for them
 With 0.6.0's scheduler, 230 of the realistic seeds 100001-101000 break a promise, in the simulator: `reservation` 136, `degraded` 85, `overload` 44, `weight` 22,

@@ -1,5 +1,7 @@
 # Credit for unused reservation: built and reverted
 
+*[1651](1651-credit-without-a-new-release-level.md) has the credit that is in the tree.*
+
 Built in a3ef3804 and reverted in 88972d65, because gating tests failed. All figures are single runs in the simulator.
 
 **Problem.** Beside a heavy weight, random arrivals at 92% of a reservation queue for hundreds of milliseconds, and fall 5.4% short.

@@ -1,8 +1,8 @@
 # Queues under one cap, and reports for 1,200 gateway threads
 
-*These changes are not in the tree: see [1505](1505-built-but-not-in-the-tree.md).*
+*The report budget and the refusal before a commit ([1650](1650-errors-at-a-writes-deadline.md)) are in the tree. The queue bound and the replaced handshake are not.*
 
-**This attempt is unfinished, and the product does not have it.** Its commit is "Bound queues by time under one cap, and budget the reports".
+The commit of the whole attempt is "Bound queues by time under one cap, and budget the reports".
 All figures are single runs in the simulator, on modeled disks.
 
 ## Queues

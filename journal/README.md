@@ -619,6 +619,10 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1631](1631-cost-model.md) The cost model of a device
 - [1632](1632-measurements-on-block-devices.md) Measurements on block devices
 - [1633](1633-a-replaced-proposal-was-acknowledged.md) A replaced proposal was acknowledged
+- [1650](1650-errors-at-a-writes-deadline.md) Errors at a throttled write's deadline
+- [1651](1651-credit-without-a-new-release-level.md) Credit without a new release level
+- [1652](1652-proportion-within-a-shed-tier.md) The proportion within a shed tier
+- [1653](1653-urgent-repair-beside-restarts.md) Urgent repair wasted reads beside restarting nodes
 - [1680](1680-https-in-whole-steps.md) HTTPS in whole steps
 - [1681](1681-aes-gcm-with-vaes.md) AES-GCM with VAES
 - [1682](1682-page-faults-and-crc64.md) Page faults of large GETs, and CRC64NVME
