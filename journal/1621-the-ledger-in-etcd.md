@@ -44,3 +44,7 @@ the step. It never raises an entry in the phase that it found, because another g
 
 In all three options, the entry's own group can be the missing one. That hits one upload in as many as there are groups, for each unavailable group, and is what `KnownIssueCollection.*` now shows.
 A second entry under another key would be subtracted twice once both groups run.
+
+## Groups that return
+Seeds 4 and 30025 have one cause. After a cold start with nodes down, groups vote 6 s late, and their first writes then waited up to 1.5 s more: a second for the keeper, and half of one for the gateway's poll.
+The keeper now measures at every tick while a frozen group has five members up, and a waiting write polls every 100 ms. Seeds 1-120 and 30025 pass; without the change, those two fail.

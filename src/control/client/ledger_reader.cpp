@@ -10,6 +10,7 @@ namespace tierq {
 namespace {
 
 constexpr Duration kPollInterval = 500ms;
+constexpr Duration kEarlyPollInterval = 100ms;
 constexpr Duration kCallTimeout = 2s;
 
 // Once its source is silent or has an older ledger than `kMaxSourceAge`, the reader asks this many random nodes.
@@ -34,6 +35,10 @@ std::vector<NodeId> draw_candidates(const ClusterMap& map, Random& random) {
 
 void LedgerReader::start_polling(const ControllerLink* link) {
   if (tasks_.is_empty()) tasks_.spawn(poll_nodes(link));
+}
+
+void LedgerReader::poll_early() {
+  if (poll_time_ <= runtime_.now() - kEarlyPollInterval) tasks_.spawn(fetch_ledger(nullptr));
 }
 
 control::GetUsageLedger::Reply LedgerReader::read_ledger(const control::GetUsageLedger& request) const {
@@ -77,7 +82,7 @@ Task<> LedgerReader::fetch_ledger(rpc::Peer* controller) {
     const Group& group = map_.groups.at(frozen.groups[random.draw_below(frozen.groups.size())]);
     nodes.push_back(group.disks[random.draw_below(kGroupSize)].node);
   }
-  const TimePoint start_time = runtime_.now();
+  const TimePoint start_time = poll_time_ = runtime_.now();
   rpc::CallSet<control::GetUsageLedger> calls(client_);
   for (const NodeId node : nodes) calls.start_call(node, get_node_peer_(node), {version_});
   if (controller != nullptr) calls.start_call(kControllerTag, *controller, {version_});

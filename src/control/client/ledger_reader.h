@@ -31,6 +31,9 @@ class LedgerReader {
   // that is null.
   void start_polling(const ControllerLink* link);
 
+  // Polls now, unless the last poll is very recent. For a request that waits for a newer ledger.
+  void poll_early();
+
   // These serve the copy to other readers. The second ignores a version below that of the copy.
   [[nodiscard]] control::GetUsageLedger::Reply read_ledger(const control::GetUsageLedger& request) const;
   void store_ledger(control::StoreUsageLedger request);
@@ -54,6 +57,7 @@ class LedgerReader {
   UsageLedger ledger_;
   LedgerVersion version_;
   TimePoint measurement_time_ = TimePoint::min();
+  TimePoint poll_time_ = TimePoint::min();
   std::optional<NodeId> source_;  // Its last answer had a recent ledger.
   TaskScope tasks_;
 };

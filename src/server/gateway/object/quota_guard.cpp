@@ -38,6 +38,7 @@ Task<Status> QuotaGuard::wait_for_ledger(const RequestContext& context, GroupId 
   for (Duration delay = 1ms; needs_ledger(context, group); delay = std::min(2 * delay, kRetryDelay)) {
     if (runtime_.now() >= deadline)
       co_return absl::UnavailableError("too few nodes answer to tell whether the tenant has reached its storage quota");
+    reader_.poll_early();
     co_await sleep_until(runtime_, std::min(deadline, runtime_.now() + delay));
   }
   co_return absl::OkStatus();

@@ -1,8 +1,11 @@
 #include "server/node/usage/usage_keeper.h"
 
+#include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "base/random.h"
+#include "control/placement/group_quorum.h"
 #include "server/node/usage/usage_measurement.h"
 
 namespace tierq {
@@ -16,6 +19,18 @@ constexpr int kIdleTickRatio = 30;
 
 // Ranks ignore the order of ids, so the outage of a cell or a rack leaves some of the lowest.
 std::uint64_t get_rank_key(NodeId node) { return mix_bits(node + 1ULL); }
+
+// Whether a frozen group has a majority of members that are up. They are about to vote, and writes then wait for the
+// next ledger.
+bool has_returning_group(const ClusterMap& map, const UsageLedger& ledger) {
+  const auto is_returning = [&](GroupId group) {
+    const auto is_up = [&](DiskId disk) { return map.is_disk_up(disk); };
+    return group < map.groups.size() &&
+           std::cmp_greater_equal(std::ranges::count_if(map.groups[group].disks, is_up), kGroupMajority);
+  };
+  return std::ranges::any_of(
+      ledger.frozen, [&](const FrozenGroups& frozen) { return std::ranges::any_of(frozen.groups, is_returning); });
+}
 
 }  // namespace
 
@@ -31,7 +46,8 @@ void UsageKeeper::handle_tick(bool has_quotas) {
     is_keeper_ = true;
     remaining_tick_count_ = 0;
   }
-  if (--remaining_tick_count_ > 0 || !measurement_.is_empty()) return;
+  const bool is_due = --remaining_tick_count_ <= 0 || has_returning_group(maps_.get_map(), service_.get_ledger());
+  if (!is_due || !measurement_.is_empty()) return;
   remaining_tick_count_ = kIntervalTickCount;
   measurement_.spawn(run_measurement());
 }
