@@ -24,7 +24,8 @@ constexpr std::uint64_t round_up_to_block(std::uint64_t size) {
 // An open file of a `Volume`. Every method may block. A power loss keeps any part of the changes since the last `sync`.
 //
 // Errors are kNotFound for a missing file, kOutOfRange for a full volume or an exceeded quota, kUnavailable for a lack
-// of descriptors or memory, kUnimplemented for what the file system does not support, and otherwise kDataLoss.
+// of descriptors or memory, kPermissionDenied for a file or mount that is not writable, kUnimplemented for what the
+// file system does not support, and otherwise kDataLoss.
 class VolumeFile {
  public:
   struct Buffer {
@@ -89,6 +90,9 @@ class Volume {
   // Returns the bytes, possibly as a file range, if reading them waits for no device.
   virtual std::optional<SharedView> find_cached_range(const std::string& name, std::uint32_t offset,
                                                       std::uint32_t size) = 0;
+
+  // Grows as blocking calls progress, so it tells a long job from a hung one.
+  [[nodiscard]] virtual std::uint64_t get_progress_count() const = 0;
 
   // Volumes with the same file system id share their free bytes.
   virtual std::uint64_t get_free_bytes() = 0;

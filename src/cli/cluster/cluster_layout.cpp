@@ -156,6 +156,7 @@ std::string ClusterLayout::format_role_config(ProcessId id) const {
     file.node.listen_address = address;
     for (std::size_t index = 0; config.has_disk_volumes && index < config.node.disk_count; ++index)
       file.disks.push_back({get_disk_directory(id, index).filename()});
+    file.reserved_space = 0;  // Up to 2,000 nodes share a volume, which may be in memory.
     file.monitoring.http.listen_address = monitoring_address;
     file.node.rack = config.rack_count == 0 ? "" : fmt::format("rack-{}", id.index % config.rack_count);
     file.node.access = get_access();

@@ -121,7 +121,7 @@ Status run_node(const std::filesystem::path& config_file, bool is_empty_disk) {
   RealRuntime runtime(fmt::format("node-{}", file->node.id));
   runtime.get_event_loop().set_batch_interval(file->get_batch_interval());
   if (Status status = configure_process(runtime, file->node.test_mode, *file); !status.ok()) return status;
-  StorageLayout layout{.cache_size = file->get_index_memory()};
+  StorageLayout layout{.cache_size = file->get_index_memory(), .reserve_size = file->reserved_space};
   for (const config::DiskSettings& disk : file->disks) layout.volumes.push_back({disk.path, disk.is_failed});
   const StorageOpener open_storage = [&] { return open_node_storage(runtime, file->data_directory, layout); };
   file->node.is_declared_empty = is_empty_disk || is_disk_declared(file->data_directory, DiskDeclaration::kEmpty);

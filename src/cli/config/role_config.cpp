@@ -71,6 +71,7 @@ void visit_node_storage(auto& visitor, NodeFile& file) {
   visitor.check_value(directory_key, count_path(file.data_directory) == 0, "a disk has this path");
   visitor.visit_size("index_memory", file.index_memory.emplace(file.get_index_memory()));
   visitor.check_value("index_memory", file.get_index_memory() >= kMiB, "expected at least 1MiB");
+  visitor.visit_size("reserved_space", file.reserved_space);
   if (!has_disks) {
     visit_disk_model(visitor, "", file.node);
     return;

@@ -40,6 +40,7 @@ struct NodeFile {
   std::optional<Duration> batch_interval;
   std::vector<DiskSettings> disks;  // Without any, the disks are subdirectories of `data_directory`.
   std::optional<std::uint64_t> index_memory;
+  std::uint64_t reserved_space = 64 * kMiB;  // Allocated beside the index, for deletes on a full volume.
 
   // The smaller default lets a thousand nodes share a machine.
   [[nodiscard]] std::uint64_t get_index_memory() const {

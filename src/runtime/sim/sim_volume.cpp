@@ -152,6 +152,7 @@ Result<absl::btree_map<std::string, std::uint64_t>> SimVolume::list_file_sizes()
 }
 
 Status SimVolume::check_hole_punching() {
+  if (const Status& error = get_directory().write_error; !error.ok()) return error;
   return get_directory().can_punch_holes ? absl::OkStatus() : absl::UnimplementedError("it cannot punch holes");
 }
 
@@ -161,6 +162,7 @@ void SimVolume::submit_write(Job job, Job on_done) {
 }
 
 void SimVolume::start_write() {
+  if (get_directory().is_hung) return;
   const SimDiskConfig& config = disk_.get_config();
   write_timer_.start_at(runtime_.now() +
                         random_.draw_duration(config.minimum_sync_latency, config.maximum_sync_latency));

@@ -21,6 +21,7 @@ struct SimDirectory {
   Status write_error;                           // Unless OK, the result of every change.
   std::optional<std::uint64_t> capacity_bytes;  // Without a value, the directory shares the space of its `SimDisk`.
   bool can_punch_holes = true;
+  bool is_hung = false;  // A write job that starts now never ends.
 };
 
 // One process's view of a `SimDirectory`. A write job takes one sync latency of the `SimDisk`, and runs at its end.
@@ -42,6 +43,7 @@ class SimVolume final : public Volume {
   void submit_read(Job job, Job on_done) override;
   std::optional<SharedView> find_cached_range(const std::string& name, std::uint32_t offset,
                                               std::uint32_t size) override;
+  [[nodiscard]] std::uint64_t get_progress_count() const override { return 0; }
   std::uint64_t get_free_bytes() override;
   [[nodiscard]] std::uint64_t get_file_system_id() const override;
   [[nodiscard]] std::string get_name() const override;

@@ -99,7 +99,7 @@ void NodeServices::restart_if_dispensable(bool is_urgent) {
 }
 
 void NodeServices::enable_logs() {
-  if (environment_.metadata.format_version < kCurrentFormatVersion) return;
+  if (environment_.metadata.format_version < kLogFormatVersion) return;
   for (std::uint8_t index = 0; index < disks_.get_disk_count(); ++index)
     disks_.get_shards(index).enable_log(environment_.metadata.cluster_id, state_.config.id);
 }

@@ -41,6 +41,10 @@ Status convert_errno(int error, const std::string& path) {
     case ENFILE:
     case ENOMEM:
       return absl::UnavailableError(message);
+    case EACCES:
+    case EPERM:
+    case EROFS:
+      return absl::PermissionDeniedError(message);
     case EOPNOTSUPP:
     case ENOSYS:
       return absl::UnimplementedError(message);
@@ -60,6 +64,7 @@ class FileVolume final : public Volume {
   Status check_hole_punching() override;
   void submit_write(Job job, Job on_done) override { submit_job(writes_, std::move(job), std::move(on_done)); }
   void submit_read(Job job, Job on_done) override { submit_job(reads_, std::move(job), std::move(on_done)); }
+  [[nodiscard]] std::uint64_t get_progress_count() const override { return progress_count_; }
   std::uint64_t get_free_bytes() override;
   [[nodiscard]] std::uint64_t get_file_system_id() const override { return device_id_; }
   [[nodiscard]] std::string get_name() const override { return name_; }
@@ -71,6 +76,7 @@ class FileVolume final : public Volume {
 
   // The status of the system call on the file `name` that has just returned `result`.
   Status check_call(std::int64_t result, const std::string& name) {
+    ++progress_count_;
     if (result >= 0) return absl::OkStatus();
     const int error = errno;
     Status status = convert_errno(error, name_ + "/" + name);
@@ -99,6 +105,7 @@ class FileVolume final : public Volume {
   CachedFiles cached_files_;
   JobQueue writes_{.free_thread_count = 1};
   JobQueue reads_{.free_thread_count = kMaxVolumeThreadCount - 1};
+  std::atomic<std::uint64_t> progress_count_ = 0;
   std::atomic<bool> lacks_space_ = false;
   TimePoint space_probe_time_;
 };
@@ -115,7 +122,7 @@ class OpenFile final : public VolumeFile {
     std::size_t position = 0;
     for (ssize_t count = 1; count > 0 && position < size; position += count) {
       count = pread(file_.get(), &bytes[position], size - position, static_cast<off_t>(offset + position));
-      if (count < 0) return check_call(count);
+      if (Status status = check_call(count); !status.ok()) return status;
     }
     bytes.resize(position);
     return bytes;
@@ -266,6 +273,7 @@ Result<absl::btree_map<std::string, std::uint64_t>> FileVolume::list_file_sizes(
   std::error_code error;
   for (std::filesystem::directory_iterator entry(get_descriptor_path(directory_), error), end; entry != end;
        entry.increment(error)) {
+    ++progress_count_;
     if (!entry->is_regular_file(error) && !error) continue;
     if (!error) sizes[entry->path().filename().string()] = entry->file_size(error);
     if (error) break;

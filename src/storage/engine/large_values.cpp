@@ -181,7 +181,7 @@ void LargeValues::forget_entries(const WriteBatch& batch) {
 
 // An empty value may be the placeholder of an entry that is not cached.
 std::optional<StoredValue> LargeValues::find_cached_value(std::string_view key, bool allows_file_range) {
-  const NonblockingReadScope scope(!is_in_memory_);
+  const NonblockingReadScope scope;
   StoredValue value;
   const Entry* entry = find_entry(key);
   if (entry == nullptr) {

@@ -35,11 +35,10 @@ class LargeValues {
   static constexpr std::size_t kMaxOpenSegmentCount = 128;
 
   // Takes ownership of `family`. `database` and `timers` outlive this object.
-  LargeValues(rocksdb::DB& database, rocksdb::ColumnFamilyHandle* family, TimerQueue& timers, bool is_in_memory)
+  LargeValues(rocksdb::DB& database, rocksdb::ColumnFamilyHandle* family, TimerQueue& timers)
       : database_(database),
         family_(family),
         log_(database.GetName(), segments_),
-        is_in_memory_(is_in_memory),
         cached_(log_.get_directory_file(), timers, kMaxOpenSegmentCount) {}
 
   // Call first. Discards uncommitted values, and resumes the releases that a crash interrupted. If the files may not
@@ -71,7 +70,6 @@ class LargeValues {
 
   // Frees the space of up to `max_count` erased values. A later call repeats a release that fails.
   rocksdb::Status release_space(std::size_t max_count);
-  [[nodiscard]] std::size_t get_unreleased_count() const { return erased_.size(); }
 
   // Whether a further group, even an empty one, would free more space.
   [[nodiscard]] bool has_unreleased_space() const { return !erased_.empty() && !is_release_stalled_; }
@@ -106,7 +104,6 @@ class LargeValues {
   std::unique_ptr<rocksdb::ColumnFamilyHandle> family_;
   SegmentTable segments_;
   ValueLog log_;
-  bool is_in_memory_;
   CachedFiles cached_;
   absl::flat_hash_map<Bytes, Entry> recent_entries_;  // Of the keys that were read lately.
 

@@ -31,7 +31,7 @@ class ReadOnlyFile final : public rocksdb::FSRandomAccessFile {
   // The result is short only at the end of the file.
   rocksdb::IOStatus Read(std::uint64_t offset, std::size_t size, const rocksdb::IOOptions& /*options*/,
                          rocksdb::Slice* result, char* scratch, rocksdb::IODebugContext* /*context*/) const override {
-    const int flags = NonblockingReadScope::is_active() ? RWF_NOWAIT : 0;
+    int flags = NonblockingReadScope::is_active() ? RWF_NOWAIT : 0;
     *result = {scratch, 0};
     if (flags != 0 && !probe_.is_range_cached(offset, size)) return rocksdb::IOStatus::Busy();
     std::size_t done_size = 0;
@@ -39,7 +39,9 @@ class ReadOnlyFile final : public rocksdb::FSRandomAccessFile {
       const iovec buffer{scratch + done_size, size - done_size};
       const ssize_t byte_count = preadv2(file_.get(), &buffer, 1, static_cast<off_t>(offset + done_size), flags);
       if (byte_count == 0) break;
-      // A file system may also lack RWF_NOWAIT. A real error recurs in the blocking read that follows.
+      // On a file system without RWF_NOWAIT, the probe has to suffice.
+      if (byte_count < 0 && errno == EOPNOTSUPP && std::exchange(flags, 0) != 0) continue;
+      // A real error recurs in the blocking read that follows.
       if (byte_count < 0 && flags != 0) return rocksdb::IOStatus::Busy();
       if (byte_count < 0 && errno != EINTR) return make_errno_status(path_);
       if (byte_count > 0) done_size += byte_count;

@@ -15,7 +15,7 @@ rocksdb::Env& get_storage_environment();
 // RocksDB's own `kBlockCacheTier` would also refuse the blocks that are in the page cache, which costs a thread switch.
 class NonblockingReadScope {
  public:
-  explicit NonblockingReadScope(bool is_enabled = true) : was_active_(std::exchange(get_flag(), is_enabled)) {}
+  NonblockingReadScope() : was_active_(std::exchange(get_flag(), true)) {}
   NonblockingReadScope(const NonblockingReadScope&) = delete;
   NonblockingReadScope& operator=(const NonblockingReadScope&) = delete;
   ~NonblockingReadScope() { get_flag() = was_active_; }

@@ -1,14 +1,12 @@
 #include "storage/engine/rocks_storage.h"
 
 #include <fmt/format.h>
-#include <linux/magic.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
 #include <rocksdb/version.h>
 #include <spdlog/sinks/stdout_sinks.h>
-#include <sys/vfs.h>
 
 #include <algorithm>
 #include <array>
@@ -27,6 +25,7 @@
 #include "storage/engine/large_values.h"
 #include "storage/engine/log_creation.h"
 #include "storage/engine/nonblocking_reads.h"
+#include "storage/engine/reserve_file.h"
 #include "storage/engine/store_inspection.h"
 
 // Debian builds RocksDB without the CRC32 instruction. The linker redirects the calls of `rocksdb::crc32c::Extend` to
@@ -44,9 +43,8 @@ constexpr std::size_t kMemtableSize = 4 * kMiB;
 // A group takes no more batches once it has this many bytes, which bounds the overshoot of a memtable.
 constexpr std::size_t kMaxGroupSize = 2 * kMiB;
 
-// Bound the delay that erasing a whole disk adds to each write, and to a pass of the event loop.
+// Bounds the delay that erasing a whole disk adds to each write.
 constexpr std::size_t kMaxReleasesPerGroup = 64;
-constexpr std::size_t kMaxReleasesPerPass = 4;
 
 // Reads that may wait for devices at the same time: more than a node has disks.
 constexpr std::size_t kMaxReaderThreadCount = 16;
@@ -138,11 +136,6 @@ rocksdb::Options make_options(std::uint64_t cache_size) {
   return options;
 }
 
-bool is_on_tmpfs(const std::filesystem::path& directory) {
-  struct statfs info{};
-  return statfs(directory.c_str(), &info) == 0 && info.f_type == TMPFS_MAGIC;
-}
-
 // A write that waits for a compaction fails with Incomplete if that does, and has the compaction's error only as text.
 // So is EDQUOT.
 bool is_out_of_space(const rocksdb::Status& status) {
@@ -173,18 +166,18 @@ class RocksStorage final : public Storage, private EventSource {
   RocksStorage(RealRuntime& runtime, std::shared_ptr<const PinnedDirectory> directory,
                std::unique_ptr<CommitGapFilter> gap_filter, LogCreationGuard log_guard,
                std::shared_ptr<CompactionSpaceGuard> space_guard, std::unique_ptr<rocksdb::DB> database,
-               rocksdb::ColumnFamilyHandle* extent_family, std::string point_erased_spaces, bool is_in_memory,
+               rocksdb::ColumnFamilyHandle* extent_family, std::string point_erased_spaces, ReserveFile reserve,
                std::vector<VolumeLocation> volume_locations)
       : EventSource(runtime.get_event_loop()),
         logger_(runtime.get_logger()),
         directory_(std::move(directory)),
         point_erased_spaces_(std::move(point_erased_spaces)),
-        is_in_memory_(is_in_memory),
+        reserve_(std::move(reserve)),
         gap_filter_(std::move(gap_filter)),
         log_guard_(std::move(log_guard)),
         space_guard_(std::move(space_guard)),
         database_(std::move(database)),
-        large_values_(*database_, extent_family, runtime.get_timers(), is_in_memory),
+        large_values_(*database_, extent_family, runtime.get_timers()),
         volume_locations_(std::move(volume_locations)),
         volume_workers_(runtime.get_event_loop(), kMaxVolumeCount * kMaxVolumeThreadCount, kReaderIdleTimeout),
         readers_(runtime.get_event_loop(), kMaxReaderThreadCount, kReaderIdleTimeout),
@@ -214,7 +207,6 @@ class RocksStorage final : public Storage, private EventSource {
   }
 
   bool is_cached(std::string_view key) override {
-    if (is_in_memory_) return true;
     const NonblockingReadScope scope;
     rocksdb::PinnableSlice value;
     const rocksdb::Status status = database_->Get(read_options_, database_->DefaultColumnFamily(), key, &value);
@@ -304,21 +296,7 @@ class RocksStorage final : public Storage, private EventSource {
       group_.push_back(std::move(waiting_.front()));
       waiting_.pop_front();
     }
-    // Without a device there is no sync to wait for, and the two wake-ups of the writer thread cost more than the
-    // write.
-    if (is_in_memory_ && large_values_.get_unreleased_count() <= kMaxReleasesPerPass) {
-      stage_group(size);
-      if (write_staged(/*may_wait=*/false)) {
-        complete_group();
-        return;
-      }
-    }
-    writer_.submit_job(
-        [this, size] {
-          if (!staged_) stage_group(size);
-          write_staged(/*may_wait=*/true);
-        },
-        [this] { complete_group(); });
+    writer_.submit_job([this, size] { write_group(size); }, [this] { complete_group(); });
   }
 
   Status stage_mutation(rocksdb::WriteBatch& batch, const WriteBatch::Mutation& mutation) {
@@ -333,35 +311,27 @@ class RocksStorage final : public Storage, private EventSource {
     return convert_status(large_values_.stage_mutation(batch, mutation), *directory_);
   }
 
-  void stage_group(std::size_t size) {
-    rocksdb::WriteBatch& merged = staged_.emplace(std::min(size, LargeValues::kMinSize) + (16 * group_.size()));
+  // RocksDB syncs the log before it makes the batch visible to reads.
+  void write_group(std::size_t size) {
+    rocksdb::WriteBatch merged(std::min(size, LargeValues::kMinSize) + (16 * group_.size()));
     for (const PendingWrite& pending : group_) {
       for (const auto& mutation : pending.batch.mutations) {
         if (write_status_.ok()) write_status_ = stage_mutation(merged, mutation);
       }
     }
     if (write_status_.ok()) write_status_ = convert_status(large_values_.prepare_commit(merged), *directory_);
-  }
-
-  // RocksDB syncs the log before it makes the batch visible to reads. Returns false, without an effect, if `may_wait`
-  // is false and writes are delayed until the flushes or compactions have caught up.
-  bool write_staged(bool may_wait) {
-    if (write_status_.ok() && staged_ && staged_->Count() > 0) {
-      if (!may_wait && space_guard_->should_delay_writes()) return false;
-      if (may_wait) space_guard_->delay_write(staged_->GetDataSize());
+    if (write_status_.ok() && merged.Count() > 0) {
+      space_guard_->delay_write(merged.GetDataSize());
       rocksdb::WriteOptions options;
       options.sync = true;
-      options.no_slowdown = !may_wait;
-      const rocksdb::Status status = database_->Write(options, &*staged_);
-      if (!may_wait && status.IsIncomplete()) return false;
-      write_status_ = convert_status(status, *directory_);
+      write_status_ = convert_status(database_->Write(options, &merged), *directory_);
     }
-    staged_.reset();
-    if (write_status_.ok())
-      release_status_ = large_values_.release_space(may_wait ? kMaxReleasesPerGroup : kMaxReleasesPerPass);
-    if (write_status_.ok() && std::ranges::any_of(group_, &PendingWrite::checks_files))
-      has_lost_segment_ = !large_values_.check_next_segments();
-    return true;
+    if (absl::IsOutOfRange(write_status_)) reserve_.free_space();
+    if (!write_status_.ok()) return;
+    release_status_ = large_values_.release_space(kMaxReleasesPerGroup);
+    if (std::ranges::none_of(group_, &PendingWrite::checks_files)) return;
+    has_lost_segment_ = !large_values_.check_next_segments();
+    reserve_.update_allocation();
   }
 
   void complete_group() {
@@ -392,7 +362,7 @@ class RocksStorage final : public Storage, private EventSource {
   spdlog::logger& logger_;
   std::shared_ptr<const PinnedDirectory> directory_;
   const std::string point_erased_spaces_;
-  const bool is_in_memory_;
+  ReserveFile reserve_;                          // For the writer thread.
   std::unique_ptr<CommitGapFilter> gap_filter_;  // The options of `database_` point to it.
   LogCreationGuard log_guard_;                   // Owns the environment of `database_`.
   std::shared_ptr<CompactionSpaceGuard> space_guard_;
@@ -405,7 +375,6 @@ class RocksStorage final : public Storage, private EventSource {
 
   // The writer thread owns these from `submit_job` to `complete_group`.
   std::vector<PendingWrite> group_;
-  std::optional<rocksdb::WriteBatch> staged_;
   Status write_status_;
   rocksdb::Status release_status_;
   bool has_lost_segment_ = false;
@@ -424,6 +393,7 @@ Result<std::unique_ptr<Storage>> open_rocks_storage(RealRuntime& runtime, const 
                                                     StorageLayout layout) {
   std::shared_ptr<const PinnedDirectory> pinned;
   const auto make_error = [&](const std::string& cause, bool lacks_space = false) {
+    if (lacks_space && pinned) ReserveFile(*pinned, layout.reserve_size).free_space();
     return Status(lacks_space ? absl::StatusCode::kOutOfRange : absl::StatusCode::kFailedPrecondition,
                   fmt::format("cannot open the store in {}: {}", directory.string(),
                               pinned ? pinned->restore_name(cause) : cause));
@@ -434,6 +404,7 @@ Result<std::unique_ptr<Storage>> open_rocks_storage(RealRuntime& runtime, const 
   if (!pin.ok()) return make_error(get_message(pin.status()));
   pinned = std::make_shared<const PinnedDirectory>(std::move(*pin));
   const std::string& path = pinned->get_pinned_path();
+  const ReserveFile reserve(*pinned, layout.reserve_size);
   rocksdb::Options options = make_options(layout.cache_size);
   options.table_properties_collector_factories.push_back(make_deletion_run_detector(point_erased_spaces));
   options.info_log = std::make_shared<ErrorLogger>(runtime.get_logger().name(), *pinned);
@@ -459,8 +430,7 @@ Result<std::unique_ptr<Storage>> open_rocks_storage(RealRuntime& runtime, const 
   delete families[0];  // The database has its own handle of the default family.
   auto storage = std::make_unique<RocksStorage>(runtime, pinned, std::move(gap_filter), std::move(log_guard),
                                                 space_guard, std::unique_ptr<rocksdb::DB>(database), families[1],
-                                                std::move(point_erased_spaces),
-                                                environment == nullptr && is_on_tmpfs(path), std::move(layout.volumes));
+                                                std::move(point_erased_spaces), reserve, std::move(layout.volumes));
   status = storage->recover_state(inspection->is_new);
   if (!status.ok()) return make_error(status.ToString(), is_out_of_space(status));
   return storage;

@@ -18,10 +18,11 @@ struct StorageLayout {
   std::vector<VolumeLocation> volumes;
 
   std::uint64_t cache_size = 8 * kMiB;  // For the index's blocks.
+  std::uint64_t reserve_size = 0;       // See `ReserveFile`.
 };
 
 // Opens or creates a RocksDB database in `directory`. Writes are committed in groups on a thread of their own, each
-// group with one sync, or two if it has large values. On tmpfs the event loop commits them itself. `get` and `scan` run
+// group with one sync, or two if it has large values. `get` and `scan` run
 // on the caller's thread, and so does a `read` that the caches can answer. Fails if another process has the database
 // open, and with kOutOfRange if the volume is full. The store never touches what appears at `directory` later.
 //

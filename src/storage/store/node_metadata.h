@@ -8,6 +8,10 @@
 
 namespace tierq {
 
+// The format of a node's storage in a finalized cluster. It adds the disks' logs to format 4, which was released
+// without.
+inline constexpr std::uint32_t kLogFormatVersion = 5;
+
 // The identity of a node's storage.
 struct NodeMetadata {
   std::uint32_t format_version = kPreviousFormatVersion;  // The first field in every format version.
@@ -17,7 +21,7 @@ struct NodeMetadata {
   Duration last_scrub_time{};            // Wall time since the Unix epoch.
 };
 
-// Yields no value for empty storage. Fails if the format version is above `kCurrentFormatVersion`. One below
+// Yields no value for empty storage. Fails if the format version is above `kLogFormatVersion`. One below
 // `kPreviousFormatVersion` is raised to that, and must be stored before anything else: an older program would misread
 // what this one writes.
 Result<std::optional<NodeMetadata>> load_node_metadata(Storage& storage);

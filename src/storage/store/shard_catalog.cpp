@@ -104,10 +104,10 @@ Result<Shard> ShardCatalog::read_shard(const ShardId& id, bool verify_data) {
 Result<Shard> ShardCatalog::read_entry(const CatalogEntry& entry, bool verify_data) {
   Result<ShardView> shard;
   if (entry.address) {
-    const auto binding = load_binding();
-    if (!binding.ok()) return binding.status();
-    shard = read_log_entry(storage_.get_volume(disk_index_), binding->value_or(VolumeBinding{}).volume_id,
-                           *entry.address, entry.id, verify_data);
+    Volume& volume = storage_.get_volume(disk_index_);
+    const auto superblock = load_superblock(volume);
+    if (!superblock.ok()) return superblock.status();
+    shard = read_log_entry(volume, superblock->value_or(Superblock{}).volume_id, *entry.address, entry.id, verify_data);
   } else {
     const Bytes key = make_data_key(entry.id);
     shard = parse_shard_value(key, entry.id.shard_index, verify_data, to_stored_value(storage_.get(key)));
@@ -155,13 +155,16 @@ Result<std::vector<ListedEntry>> ShardCatalog::scan_log(LogAddress begin, LogAdd
 
 Result<std::vector<CatalogEntry>> ShardCatalog::scan_log_tail() {
   std::vector<CatalogEntry> entries;
+  Volume& volume = storage_.get_volume(disk_index_);
+  const auto superblock = load_superblock(volume);
+  if (!superblock.ok()) return superblock.status();
+  const std::uint64_t volume_id = superblock->value_or(Superblock{}).volume_id;
+  if (volume_id == 0) return entries;
   const auto binding = load_binding();
   if (!binding.ok()) return binding.status();
-  const std::uint64_t volume_id = binding->value_or(VolumeBinding{}).volume_id;
-  if (volume_id == 0) return entries;
-  const auto segment_ends = load_segment_ends();
+  auto segment_ends = load_segment_ends();
   if (!segment_ends.ok()) return segment_ends.status();
-  Volume& volume = storage_.get_volume(disk_index_);
+  if (binding->value_or(VolumeBinding{}).volume_id != volume_id) segment_ends->clear();
   const auto sizes = volume.list_file_sizes();
   if (!sizes.ok()) return sizes.status();
   for (const auto& [name, size] : *sizes) {

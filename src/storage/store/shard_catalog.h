@@ -54,7 +54,8 @@ class ShardCatalog {
   // Returns up to `max_count` shards whose addresses are in [begin, end), in the order of the log.
   Result<std::vector<ListedEntry>> scan_log(LogAddress begin, LogAddress end, std::size_t max_count);
 
-  // Blocks. Returns the shards that are durable in the log, but that the index has not taken yet.
+  // Blocks. Returns the shards that are durable in the log, but that the index has not taken: all of them, if the index
+  // describes another volume.
   Result<std::vector<CatalogEntry>> scan_log_tail();
 
   // For each segment, the offset up to which the index has taken its entries.

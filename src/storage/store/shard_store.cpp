@@ -5,6 +5,8 @@
 namespace tierq {
 namespace {
 
+constexpr Duration kFormattingRetryDelay = 10s;
+
 // The superblock comes after the mark, so that a missing mark is a sign of damage.
 Status format_volume(Volume& volume, const Superblock& superblock, std::uint64_t release_number) {
   Status status = save_release_mark(volume, release_number);
@@ -43,11 +45,12 @@ ShardStore::ShardStore(Runtime& runtime, Storage& storage, std::uint8_t disk_ind
   if (superblock_ && failure_.ok()) log_.emplace(*this, state);
 }
 
-// The empty write comes first, so that no volume is formatted before the index is marked as format 4.
+// The empty write comes first, so that no volume is formatted before the index is marked as format 5.
 void ShardStore::enable_log(std::uint64_t cluster_id, NodeId node_id) {
-  if (has_failed() || is_formatting_ || (superblock_ && superblock_->cluster_id == cluster_id && !needs_formatting_))
+  if (has_failed() || runtime_.now() < formatting_time_ ||
+      (superblock_ && superblock_->cluster_id == cluster_id && !needs_formatting_))
     return;
-  is_formatting_ = true;
+  formatting_time_ = kNever;
   const Superblock superblock{
       .cluster_id = cluster_id,
       .node_id = node_id,
@@ -58,10 +61,19 @@ void ShardStore::enable_log(std::uint64_t cluster_id, NodeId node_id) {
     jobs_.submit_write([superblock, number = binding_.release_number](
                            Volume& volume) { return format_volume(volume, superblock, number); },
                        [this, superblock](const Status& status) {
-                         check_change_status(status);
-                         status.ok() ? finish_formatting(superblock) : void(is_formatting_ = false);
+                         status.ok() ? finish_formatting(superblock) : postpone_formatting(status);
                        });
   });
+}
+
+// Shards in the index need no volume. Failing their disks could stop a whole cluster at the end of its upgrade.
+void ShardStore::postpone_formatting(const Status& status) {
+  formatting_time_ = runtime_.now() + kFormattingRetryDelay;
+  if (log_ || catalog_.scan_catalog(nullptr, 1).value_or(std::vector<CatalogEntry>()).empty())
+    check_change_status(status);
+  if (has_failed()) return;
+  runtime_.get_logger().error("cannot format the volume of disk {}, so its shards stay in the index: {}", disk_index_,
+                              get_message(status));
 }
 
 // The binding is durable before the first entry, so that a missing mount is noticed.
@@ -72,7 +84,7 @@ void ShardStore::finish_formatting(const Superblock& superblock) {
   storage_.write(std::move(batch), [this, superblock](const Status& status) {
     if (!status.ok()) return;
     superblock_ = superblock;
-    needs_formatting_ = is_formatting_ = false;
+    needs_formatting_ = false;
     if (!log_) log_.emplace(*this, LogState{.release_mark = 0, .binding = binding_});
   });
 }

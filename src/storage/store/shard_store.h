@@ -27,7 +27,7 @@ class ShardStore {
   void set_stage_handler(StageHandler handler) { on_stage_ = std::move(handler); }
 
   // Formats an unused volume. Until that has succeeded, shards are values of the index, as in format 3. Call it
-  // periodically, once the write that marks the index as format 4 has started.
+  // periodically, once the write that marks the index as format 5 has started.
   void enable_log(std::uint64_t cluster_id, NodeId node_id);
 
   // Results are as for `ShardCatalog::read_shard`. Without `verify_data`, the data may be a file range. `on_read` runs
@@ -94,6 +94,7 @@ class ShardStore {
     std::uint64_t number = 0;
   };
 
+  void postpone_formatting(const Status& status);
   void finish_formatting(const Superblock& superblock);
   void read_entry(const CatalogEntry& entry, bool verify_data, ReadCallback on_read);
   void read_data(const CatalogEntry& entry, bool verify_data, ReadCallback on_read);
@@ -114,7 +115,7 @@ class ShardStore {
   std::optional<Superblock> superblock_;
   VolumeBinding binding_;
   bool needs_formatting_;
-  bool is_formatting_ = false;
+  TimePoint formatting_time_ = TimePoint::min();  // Of the next attempt.
   std::optional<Log> log_;
   LogAddress log_end_;
   std::uint32_t wiped_segment_ = 0;                            // No shard is in this segment or an earlier one.

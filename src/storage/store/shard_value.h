@@ -3,7 +3,7 @@
 #include "runtime/storage.h"
 #include "storage/store/shard.h"
 
-// A shard as a value of the index, as in storage formats 1 to 3.
+// A shard as a value of the index, as in storage formats 1 to 4.
 namespace tierq {
 
 // Fails with kNotFound if there is no value, and with kDataLoss if it is corrupt. The bulk of `value` is the data.

@@ -42,6 +42,27 @@ TEST_F(RoleConfigTest, MinimalNodeFileHasSafeDefaults) {
   EXPECT_THAT(format_config(*file), testing::Not(HasSubstr(kSecret)));
 }
 
+TEST_F(RoleConfigTest, ListedDisksAreDevicesWithAnIndexDirectory) {
+  const auto load = [&](const std::string& lines) {
+    return load_node_file(write_file("node.toml", "id = 3\nsecret_file = 'secret'\ncontrollers = ['a:1']\n" + lines));
+  };
+  const std::string disks = "[[disk]]\npath = '/a'\n[[disk]]\npath = '/b'\nfailed = true\n";
+  const NodeFile file =
+      load_node_file(write_file("copy.toml", format_config(load("index_directory = '/i'\n" + disks).value()))).value();
+  EXPECT_EQ(file.data_directory, "/i");
+  EXPECT_EQ(file.node.disk_count, 2);
+  EXPECT_FALSE(file.node.simulate_disks);
+  EXPECT_EQ(file.get_index_memory(), kGiB);
+  EXPECT_TRUE(file.disks.at(1).path == "/b" && file.disks.at(1).is_failed && !file.disks.at(0).is_failed);
+
+  const auto get_error = [&](const std::string& lines) { return get_message(load(lines).status()); };
+  EXPECT_THAT(get_error("data_directory = '/i'\n" + disks), HasSubstr("has an index_directory instead"));
+  EXPECT_THAT(get_error("index_directory = '/i'\n"), HasSubstr("needs a [[disk]] table"));
+  EXPECT_THAT(get_error("index_directory = '/a/'\n" + disks), HasSubstr("a disk has this path"));
+  EXPECT_THAT(get_error("index_directory = '/i'\n" + disks + disks), HasSubstr("an earlier disk has this path"));
+  EXPECT_THAT(get_error("index_directory = '/i'\ndisks_per_node = 2\n" + disks), HasSubstr("give the number of disks"));
+}
+
 TEST_F(RoleConfigTest, DefaultBatchIntervalDependsOnTheDiskModel) {
   const auto get_interval = [&](const std::string& lines) {
     return load_node("controllers = ['a:1']\n" + lines).value().get_batch_interval();

@@ -23,7 +23,8 @@ endforeach()
 
 foreach(seed RANGE 1 12)
   add_test(NAME FaultCampaign.devices_seed_${seed} COMMAND fault_campaign --first-seed ${seed} --part devices)
-  set_tests_properties(FaultCampaign.devices_seed_${seed} PROPERTIES LABELS campaign)
+  add_test(NAME FaultCampaign.logs_seed_${seed} COMMAND fault_campaign --first-seed ${seed} --part logs)
+  set_tests_properties(FaultCampaign.devices_seed_${seed} FaultCampaign.logs_seed_${seed} PROPERTIES LABELS campaign)
 endforeach()
 
 foreach(part quotas parts partitions)

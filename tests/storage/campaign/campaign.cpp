@@ -132,19 +132,21 @@ Status run_corruption_and_retirement_rounds(SimCluster& cluster, RegisterClient&
 }
 
 Status run_rounds(SimCluster& cluster, RegisterClient& client, DurabilityChecker& checker,
-                  const SimClusterConfig& config, Random& random) {
+                  const SimClusterConfig& config, bool has_volume_faults, Random& random) {
   for (std::uint32_t key = 0; key < kKeyCount; ++key) {
     if (Status status = client.write_key(key, client.draw_layout()); !status.ok()) return status;
   }
   FaultSchedule faults(cluster, config, checker, random.draw_bits(),
                        {.on_stop = [&](std::size_t gateway) { client.excuse_pending_requests(gateway); },
                         .on_start = [&](std::size_t gateway) { client.start_workers(gateway, kWorkersPerGateway); }});
+  if (has_volume_faults) faults.enable_volume_faults();
   client.set_max_commit_delay(random.draw_bool(0.3) ? kMaxCommitDelay : 20ms);
   OperatorMistakes mistakes(cluster);
   for (int round = 0; round < kRoundCount; ++round) {
     mistakes.save_control_state();
     if (Status status = run_fault_round(cluster, client, faults, random); !status.ok()) return status;
   }
+  if (has_volume_faults) cluster.get_simulator().run_task(cluster.get_admin().finalize_upgrade()).IgnoreError();
   checker.set_enabled(false);  // The operator takes volumes away and brings them back, which is not a loss.
   if (Status status = run_mistake_round(cluster, client, faults, mistakes, random); !status.ok()) return status;
   checker.set_enabled(true);
@@ -161,7 +163,8 @@ Status run_rounds(SimCluster& cluster, RegisterClient& client, DurabilityChecker
   return client.read_all_keys();
 }
 
-CampaignResult run_on_cluster(const SimClusterConfig& config, std::uint64_t seed, Random& random) {
+CampaignResult run_on_cluster(const SimClusterConfig& config, std::uint64_t seed, Random& random,
+                              bool has_volume_faults = false) {
   const std::unique_ptr<Policy> policy = make_policy("tierq").value();
   SimCluster cluster(config, *policy);
   if (const Status status = cluster.start(); !status.ok()) return {status};
@@ -173,7 +176,7 @@ CampaignResult run_on_cluster(const SimClusterConfig& config, std::uint64_t seed
   client.set_checker(checker);
   ConditionalClient conditional_client(cluster, checker, tenant->id, seed);
   client.set_extra_step([&](std::size_t gateway) { return conditional_client.run_step(gateway); });
-  Status liveness = run_rounds(cluster, client, checker, config, random);
+  Status liveness = run_rounds(cluster, client, checker, config, has_volume_faults, random);
   if (liveness.ok()) liveness = conditional_client.read_all_keys();
   cluster.get_simulator().cancel_all_tasks();
   CampaignResult result = summarize_run(cluster, client, checker);
@@ -216,6 +219,13 @@ CampaignResult run_device_campaign(std::uint64_t seed) {
                                   .sync_time = random.draw_duration(0ms, 4ms),
                                   .jitter = 0.9 * random.draw_fraction()};
   return run_on_cluster(config, seed, random);
+}
+
+CampaignResult run_log_campaign(std::uint64_t seed) {
+  Random random(mix_bits(seed));
+  SimClusterConfig config = draw_config(random);
+  if (random.draw_bool(0.5)) config.controller.initial_format_version = kPreviousFormatVersion;
+  return run_on_cluster(config, seed, random, /*has_volume_faults=*/true);
 }
 
 }  // namespace tierq::campaign

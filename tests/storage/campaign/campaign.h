@@ -33,6 +33,10 @@ CampaignResult run_campaign(std::uint64_t seed);
 // perhaps until their disks fail, and no request may fail.
 CampaignResult run_device_campaign(std::uint64_t seed);
 
+// The same on modeled disks, where nodes lose only their index, one volume or the ends of segments. Half of the
+// clusters migrate from format 3 during the faults.
+CampaignResult run_log_campaign(std::uint64_t seed);
+
 // Runs outages of nodes and gateways under long writes and retrying S3 clients, on a cluster whose sweeps may be too
 // rare to hide a missed repair. The operator replaces disks whenever the status is healthy. At the end two nodes are
 // destroyed, and every key must have its last acknowledged value.

@@ -2,11 +2,15 @@
 
 #include "net/rpc/call.h"
 
+#include "storage/store/log/log_format.h"
+
 namespace tierq::campaign {
 
 namespace {
 
 // The request may fail, or be applied late.
+Task<> request_finalization(AdminClient& admin) { (co_await admin.finalize_upgrade()).IgnoreError(); }
+
 Task<> request_drain(AdminClient& admin, NodeId node) {
   (co_await admin.change_node(node, NodeAction::kDrain)).IgnoreError();
 }
@@ -23,6 +27,8 @@ FaultSchedule::FaultSchedule(SimCluster& cluster, const SimClusterConfig& config
 }
 
 void FaultSchedule::apply_random_fault() {
+  if (has_volume_faults_ && random_.draw_bool(0.1))
+    cluster_.get_simulator().get_supervisor().spawn(request_finalization(cluster_.get_admin()));
   const double choice = random_.draw_fraction();
   if (choice < 0.28) {
     apply_process_fault();
@@ -212,6 +218,33 @@ void FaultSchedule::apply_network_fault() {
   }
 }
 
+void FaultSchedule::apply_volume_loss(DiskId disk) {
+  SimProcess& process = cluster_.get_node_process(disk.node);
+  kill_process(process, CrashKind::kPowerLoss);
+  SimDirectory& directory = cluster_.get_node_disk(disk.node).get_directory(disk.index);
+  switch (random_.draw_below(3)) {
+    case 0:
+      log_fault("lose the index", process.get_name());
+      cluster_.get_node_disk(disk.node).wipe_index();
+      cluster_.set_disk_declared_empty(disk.node, true);
+      for (std::uint8_t index = 0; index < config_.node.disk_count; ++index) {
+        auto& files = cluster_.get_node_disk(disk.node).get_directory(index).files;
+        if (!files.contains(kSuperblockName)) files[kEmptyDiskMarkerName];
+      }
+      break;
+    case 1:
+      log_fault("replace a volume", process.get_name());
+      directory = {.files = {{kEmptyDiskMarkerName, {}}}};
+      break;
+    default:
+      log_fault("truncate segments", process.get_name());
+      for (auto& [name, file] : directory.files) {
+        if (parse_segment_name(name) && random_.draw_bool(0.5)) file.resize(random_.draw_below(file.get_size() + 1));
+      }
+  }
+  restart_process(process);
+}
+
 void FaultSchedule::apply_data_loss() {
   const NodeId node = damaged_nodes_.size() < 2
                           ? draw_node()
@@ -220,7 +253,9 @@ void FaultSchedule::apply_data_loss() {
   damaged_nodes_.insert(node);
   const DiskId disk{node, static_cast<std::uint8_t>(random_.draw_below(config_.node.disk_count))};
   const double choice = random_.draw_fraction();
-  if (choice < 0.15 && has_spare_node()) {
+  if (has_volume_faults_ && random_.draw_bool(0.7)) {
+    apply_volume_loss(disk);
+  } else if (choice < 0.15 && has_spare_node()) {
     destroy_node(node);
   } else if (choice < 0.45 && snapshot_nodes_.contains(node)) {
     restart_process(cluster_.get_node_process(node), RestartDisk::kStale);

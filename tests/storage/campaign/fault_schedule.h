@@ -25,6 +25,9 @@ class FaultSchedule {
 
   void apply_random_fault();
 
+  // Makes most later losses of data hit one volume of a node, and finalizes a pending upgrade at a random time.
+  void enable_volume_faults() { has_volume_faults_ = true; }
+
   // Kills, pauses or isolates a node that has no fault yet.
   void stop_random_node();
 
@@ -94,6 +97,7 @@ class FaultSchedule {
   void apply_process_fault();
   void apply_network_fault();
   void apply_data_loss();
+  void apply_volume_loss(DiskId disk);
   void replace_refused_volumes();
   void apply_infrastructure_event();
   void apply_storage_fault();
@@ -119,6 +123,7 @@ class FaultSchedule {
   std::set<DiskId> failed_disks_;
   std::set<DiskId> slow_disks_;
   std::size_t added_node_count_ = 0;
+  bool has_volume_faults_ = false;
 };
 
 }  // namespace tierq::campaign

@@ -122,5 +122,17 @@ TEST_F(FileVolumeTest, NamesWhyADirectoryIsUnusable) {
   EXPECT_TRUE(other->get_volume(3).check_hole_punching().ok());
 }
 
+TEST_F(FileVolumeTest, IndexAllocatesItsReserveOnlyWithPlentyOfSpace) {
+  const auto get_reserve_size = [&](std::uint64_t reserve_size) {
+    storage_.reset();
+    storage_ = open_rocks_storage(runtime_, directory_.get_path(), {}, nullptr, {.reserve_size = reserve_size}).value();
+    EXPECT_TRUE(await_result<Status>([&](const auto& callback) { storage_->check_files(callback); }).ok());
+    struct stat info{};
+    return stat((directory_.get_path() / "RESERVE").c_str(), &info) == 0 ? info.st_blocks * 512 : 0;
+  };
+  EXPECT_GE(get_reserve_size(kMiB), kMiB);
+  EXPECT_EQ(get_reserve_size(storage_->get_free_bytes() / 2), 0);
+}
+
 }  // namespace
 }  // namespace tierq

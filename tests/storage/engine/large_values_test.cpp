@@ -260,7 +260,7 @@ TEST_F(LargeValuesTest, RemovesAFullSegmentOnceItIsEmpty) {
   ASSERT_TRUE(commit_batch(make_put("next segment", value)).ok());
   EXPECT_TRUE(*storage->get("kp") == value);
   erase_values();
-  ASSERT_TRUE(commit_batch({}).ok());  // On tmpfs, the first group leaves most releases to the next.
+  ASSERT_TRUE(commit_batch({}).ok());
   EXPECT_FALSE(fs::exists(first_segment));
   EXPECT_TRUE(*storage->get("next segment") == value);
 }
@@ -371,38 +371,6 @@ TEST_F(LargeValuesTest, ReadDuringAnOverwriteReturnsOneOfTheValues) {
     }
     while (!is_durable) runtime.get_event_loop().run_pass();
   }
-}
-
-// With its background threads blocked, RocksDB stops taking writes once three memtables are full.
-TEST_F(LargeValuesTest, OnTmpfsTheLoopCommitsUntilRocksDbStalls) {
-  path = fs::path("/dev/shm") / directory.get_path().filename();
-  const absl::Cleanup remove_store = [&] {
-    storage.reset();
-    fs::remove_all(path);
-  };
-  reopen_storage();
-  rocksdb::Env& environment = *rocksdb::Env::Default();
-  static std::atomic<bool> is_blocked;
-  is_blocked = true;
-  for (int count = environment.GetBackgroundThreads(rocksdb::Env::HIGH); count > 0; --count)
-    environment.Schedule([](void* /*argument*/) { is_blocked.wait(true); }, nullptr, rocksdb::Env::HIGH);
-
-  int started_count = 0;
-  int durable_count = 0;
-  while (durable_count == started_count && started_count < 10'000) {
-    WriteBatch batch = make_put("small" + std::to_string(started_count), Bytes(LargeValues::kMinSize - 1, 's'));
-    batch.put("large", Bytes(LargeValues::kMinSize, static_cast<char>(++started_count)));
-    storage->write(std::move(batch), [&](const Status& status) { durable_count += status.ok() ? 1 : 0; });
-    runtime.get_event_loop().run_pass();
-  }
-  is_blocked = false;
-  is_blocked.notify_all();
-  EXPECT_GT(started_count, 100);
-  EXPECT_EQ(durable_count, started_count - 1);
-  ASSERT_TRUE(commit_batch({}).ok());
-  EXPECT_EQ(durable_count, started_count);
-  reopen_storage();
-  EXPECT_TRUE(*join_parts(read_value("large", true)) == Bytes(LargeValues::kMinSize, static_cast<char>(started_count)));
 }
 
 // Version 0.1.0 had one column family, and large values in its log and blob files.

@@ -120,7 +120,7 @@ def rotate_secrets(cluster):
 
 def check_refusals_after_finalization(cluster, previous_program):
     with cluster.replace_process("node-0", cluster.program):
-        check_failure(cluster.make_command("node-0", previous_program), "the storage has format version 4")
+        check_failure(cluster.make_command("node-0", previous_program), "the storage has format version 5")
         cluster.set_secrets("node-0", "next-secret", "secret")
         check_failure(cluster.make_command("node-0", cluster.program), "tierq: `tierq secret generate` did not write")
         cluster.set_secrets("node-0", "next-secret")

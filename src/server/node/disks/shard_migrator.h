@@ -4,7 +4,7 @@
 
 namespace tierq {
 
-// Moves the shards that are values of the index, as in storage formats 1 to 3, to the logs of their disks. It rewrites
+// Moves the shards that are values of the index, as in storage formats 1 to 4, to the logs of their disks. It rewrites
 // one shard at a time per disk, in the scrub class, so it needs no more free space than that. A restart loses no
 // progress, because the catalog shows which shards have moved.
 class ShardMigrator {

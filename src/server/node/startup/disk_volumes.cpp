@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "runtime/completion.h"
+#include "runtime/storage_keys.h"
 #include "storage/store/log/log_recovery.h"
 #include "storage/store/log/volume_jobs.h"
 
@@ -12,6 +15,13 @@ namespace {
 Status make_refusal(Storage& storage, std::uint8_t disk_index, std::string_view cause) {
   return absl::FailedPreconditionError(
       fmt::format("cannot use {} as disk {}: {}", storage.get_volume(disk_index).get_name(), disk_index, cause));
+}
+
+Status make_empty_volume_refusal(Storage& storage, std::uint8_t disk_index) {
+  return make_refusal(storage, disk_index,
+                      fmt::format("the disk has been used, but this directory is empty. Mount its volume, or, if that "
+                                  "is lost for good, create the file {} in the directory",
+                                  kEmptyDiskMarkerName));
 }
 
 struct Inspection {
@@ -34,10 +44,17 @@ class VolumeOpener {
   Task<Result<DiskVolumes>> open_volumes() {
     co_await run_on_all_disks(&VolumeOpener::check_disk);
     if (!refusal_.ok()) co_return refusal_;
-    const bool is_disk_replaced = !batch_.mutations.empty();
+    const bool is_disk_replaced = !replaced_disks_.empty();
     const bool has_log = std::ranges::any_of(logs_, [](const LogState& log) { return log.superblock.has_value(); });
-    if (is_disk_replaced || (has_log && metadata_.format_version < kCurrentFormatVersion)) {
-      metadata_.format_version = kCurrentFormatVersion;
+    // A new index does not know which disks were used, but a node formats all of them together.
+    for (std::uint8_t index = 0; has_log && metadata_.cluster_id == 0 && index < config_.disk_count; ++index) {
+      const LogState& log = logs_[index];
+      if (log.failure.ok() && !log.superblock && !log.has_empty_disk_marker)
+        co_return make_empty_volume_refusal(storage_, index);
+    }
+    if (is_disk_replaced || (has_log && metadata_.format_version < kLogFormatVersion)) {
+      metadata_.format_version = kLogFormatVersion;
+      renew_store_ids();
       stage_node_metadata(batch_, metadata_);
       const Status status = co_await await_callback<Status>(
           runtime_, [&](const auto& on_durable) { storage_.write(std::move(batch_), on_durable); });
@@ -49,6 +66,19 @@ class VolumeOpener {
 
  private:
   using DiskStep = Task<Status> (VolumeOpener::*)(std::uint8_t disk_index);
+
+  // The controllers recognize the node by the store id of its first disk or of a working one. If no other is left, the
+  // first disk keeps its id, and an inventory of all groups finds that its shards are missing.
+  void renew_store_ids() {
+    bool has_other_id = false;
+    for (std::uint8_t index = 1; index < config_.disk_count; ++index)
+      has_other_id = has_other_id || (logs_[index].superblock && !replaced_disks_.contains(index));
+    if (!has_other_id && replaced_disks_.erase(0) > 0) {
+      const Bytes prefix = make_storage_key(KeySpace::kInventoryMark);
+      batch_.erase_range(prefix, get_prefix_end(prefix));
+    }
+    for (const std::uint8_t index : replaced_disks_) metadata_.store_ids[index] = runtime_.get_random().draw_bits();
+  }
 
   Task<> run_on_all_disks(DiskStep step) {
     TaskScope tasks;
@@ -70,8 +100,9 @@ class VolumeOpener {
   }
 
   Task<Status> check_disk(std::uint8_t disk_index) {
-    auto inspection = co_await await_job(runtime_, storage_.get_volume(disk_index), kRecoveryJobTimeout, &inspect_disk);
-    if (absl::IsFailedPrecondition(inspection.status()) || absl::IsNotFound(inspection.status()))
+    auto inspection = co_await await_job(runtime_, storage_.get_volume(disk_index), &inspect_disk);
+    if (absl::IsFailedPrecondition(inspection.status()) || absl::IsNotFound(inspection.status()) ||
+        absl::IsPermissionDenied(inspection.status()))
       co_return make_refusal(storage_, disk_index, get_message(inspection.status()));
     if (!inspection.ok()) co_return inspection.status();
     const auto binding = ShardCatalog(storage_, disk_index).load_binding();
@@ -107,13 +138,10 @@ class VolumeOpener {
     const auto refuse = [&](std::string_view cause) { return make_refusal(storage_, disk_index, cause); };
     const LogState& log = logs_[disk_index];
     if (!log.segment_sizes.empty()) return absl::DataLossError(fmt::format("its file {} is missing", kSuperblockName));
-    if (log.binding.volume_id != 0 && !log.has_empty_disk_marker) {
-      return refuse(
-          fmt::format("the disk has been used, but this directory is empty. Mount its volume, or, if that is lost for "
-                      "good, create the "
-                      "file {} in the directory",
-                      kEmptyDiskMarkerName));
-    }
+    if (log.binding.volume_id != 0 && !log.has_empty_disk_marker)
+      return make_empty_volume_refusal(storage_, disk_index);
+    if (absl::IsPermissionDenied(hole_status))
+      return refuse("the node cannot write there: " + get_message(hole_status));
     if (absl::IsUnimplemented(hole_status)) {
       const std::string cause = fmt::format(
           "deletes would free no space on its file system, because {}. Use ext4 or "
@@ -126,7 +154,7 @@ class VolumeOpener {
     if (log.binding.volume_id != 0) {
       runtime_.get_logger().info("disk {} was replaced by an empty one", disk_index);
       ShardCatalog(storage_, disk_index).stage_unbinding(batch_);
-      metadata_.store_ids[disk_index] = runtime_.get_random().draw_bits();
+      replaced_disks_.insert(disk_index);
     }
     return absl::OkStatus();
   }
@@ -141,6 +169,7 @@ class VolumeOpener {
   const NodeConfig& config_;
   NodeMetadata& metadata_;
   std::vector<LogState> logs_;
+  std::set<std::uint8_t> replaced_disks_;
   WriteBatch batch_;  // Unbinds the replaced disks.
   Status refusal_;
   Signal finish_signal_{runtime_};

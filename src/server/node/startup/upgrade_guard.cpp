@@ -20,8 +20,8 @@ Status UpgradeGuard::check_request(const rpc::EarlierReleaseRequest& request) co
 
 void UpgradeGuard::raise_format_version() {
   // A map without groups may stand in for the lost etcd of a cluster that is not finalized.
-  if (map_.groups.empty() || map_.format_version <= metadata_.format_version) return;
-  metadata_.format_version = map_.format_version;
+  if (map_.groups.empty() || !map_.is_upgrade_finalized() || metadata_.format_version >= kLogFormatVersion) return;
+  metadata_.format_version = kLogFormatVersion;
   WriteBatch batch;
   stage_node_metadata(batch, metadata_);
   // After a failed write, the storage takes no other until the node has reopened it.

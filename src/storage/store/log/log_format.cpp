@@ -71,8 +71,12 @@ class SequentialReader {
   // The result is valid until the next call. Reads ahead up to `max_end`.
   Result<std::string_view> read(std::uint64_t offset, std::uint64_t size, std::uint64_t max_end) {
     if (offset < offset_ || offset + size > offset_ + chunk_.size()) {
-      Result<Bytes> chunk = file_.read(offset, std::max(size, std::min(kScanChunkSize, max_end - offset)));
-      if (!chunk.ok()) chunk = file_.read(offset, size);
+      const std::uint64_t chunk_size = offset < failed_end_ ? 0 : std::min(kScanChunkSize, max_end - offset);
+      Result<Bytes> chunk = file_.read(offset, std::max(size, chunk_size));
+      if (!chunk.ok() && chunk_size > size) {
+        failed_end_ = offset + chunk_size;
+        chunk = file_.read(offset, size);
+      }
       if (!chunk.ok()) return chunk.status();
       offset_ = offset;
       chunk_ = std::move(*chunk);
@@ -84,6 +88,7 @@ class SequentialReader {
   VolumeFile& file_;
   std::uint64_t offset_ = 0;
   Bytes chunk_;
+  std::uint64_t failed_end_ = 0;  // No readahead before this, because each attempt at a bad sector takes seconds.
 };
 
 // Adds the entries that begin between `start` and the end of its block. Returns the offset of the next block to scan.
@@ -138,9 +143,9 @@ Result<std::optional<Superblock>> load_superblock(Volume& volume) {
   if (absl::IsNotFound(content.status())) return std::nullopt;
   if (!content.ok()) return content.status();
   std::string_view input = *content;
-  if (std::uint32_t version = 0; wire::consume_encoded(input, version) && version > kCurrentFormatVersion) {
-    return absl::FailedPreconditionError(fmt::format(
-        "it has format version {}, but this program reads up to version {}", version, kCurrentFormatVersion));
+  if (std::uint32_t version = 0; wire::consume_encoded(input, version) && version > kLogFormatVersion) {
+    return absl::FailedPreconditionError(
+        fmt::format("it has format version {}, but this program reads up to version {}", version, kLogFormatVersion));
   }
   std::optional<Superblock> superblock = wire::decode<Superblock>(*content);
   if (!superblock) return absl::DataLossError(fmt::format("its file {} is malformed", kSuperblockName));

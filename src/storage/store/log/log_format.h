@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "runtime/volume.h"
+#include "storage/store/node_metadata.h"
 #include "storage/store/record.h"
 #include "storage/store/shard.h"
 
@@ -28,7 +29,7 @@ inline constexpr const char* kReleaseMarkName = "RELEASED";
 inline constexpr const char* kEmptyDiskMarkerName = "empty-disk";
 
 struct Superblock {
-  std::uint32_t format_version = kCurrentFormatVersion;  // The first field in every format version.
+  std::uint32_t format_version = kLogFormatVersion;  // The first field in every format version.
   std::uint64_t cluster_id = 0;
   NodeId node_id = 0;
   std::uint8_t disk_index = 0;

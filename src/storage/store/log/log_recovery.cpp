@@ -15,13 +15,16 @@ namespace {
 
 constexpr std::size_t kNoLimit = std::numeric_limits<std::size_t>::max();
 
+// The page cache drops only whole folios.
+constexpr std::uint32_t kMaxFolioSize = 2 * kMiB;
+
 // After a crash of the process or a failed sync, the page cache can have entries that the device lacks.
 Result<SegmentScan> scan_durable_entries(Volume& volume, std::uint64_t volume_id, std::uint32_t segment,
                                          std::uint32_t offset) {
   const auto file = volume.open_file(make_segment_name(segment));
   if (!file.ok()) return file.status();
   if (Status status = (*file)->sync(); !status.ok()) return status;
-  (*file)->drop_cached_range(offset, 0);
+  (*file)->drop_cached_range(offset - (offset % kMaxFolioSize), 0);
   return scan_segment(**file, volume_id, segment, offset);
 }
 
@@ -31,7 +34,8 @@ bool is_allocated(const std::vector<VolumeFile::Range>& ranges, LogAddress addre
 }
 
 // Returns those of one segment's `entries` that the volume lacks. A hole or a truncation is visible without a read. An
-// earlier copy of the file has zeros in the place of its last entries, so these are read until one is intact.
+// earlier copy of the file has zeros in the place of its last entries, so these are read until one is intact. A
+// shared block may have been freed and used again.
 Result<std::vector<ListedEntry>> find_missing_entries(Volume& volume, std::uint64_t volume_id,
                                                       std::vector<ListedEntry> entries) {
   const auto file = volume.open_file(make_segment_name(entries.front().address.segment));
@@ -41,7 +45,7 @@ Result<std::vector<ListedEntry>> find_missing_entries(Volume& volume, std::uint6
   std::vector<ListedEntry> missing;
   bool has_intact_entry = false;
   for (auto entry = entries.rbegin(); entry != entries.rend(); ++entry) {
-    if (has_intact_entry && is_allocated(*ranges, entry->address)) continue;
+    if (has_intact_entry && !entry->address.is_packed() && is_allocated(*ranges, entry->address)) continue;
     if (read_log_entry(volume, volume_id, entry->address, entry->id, /*verify_data=*/true).ok()) {
       has_intact_entry = true;
     } else {
@@ -114,7 +118,7 @@ class LogRecovery {
       auto scan_tail = [volume_id = state_.binding.volume_id, tail](Volume& volume) {
         return scan_durable_entries(volume, volume_id, tail.segment, tail.offset);
       };
-      const Result<SegmentScan> scan = co_await await_job(runtime_, volume_, kRecoveryJobTimeout, scan_tail);
+      const Result<SegmentScan> scan = co_await await_job(runtime_, volume_, scan_tail);
       if (!scan.ok()) co_return scan.status();
       // An earlier start may have found garbage where another copy of the volume has entries.
       WriteBatch batch;
@@ -160,8 +164,11 @@ class LogRecovery {
     for (const auto& [segment, end] : ends_) {
       const auto size = state_.segment_sizes.find(segment);
       const bool is_short = size == state_.segment_sizes.end() || size->second < end;
-      if (!is_short && !may_list_freed_entries_ && (segment != last_file || co_await has_last_entry(segment, end)))
-        continue;
+      if (!is_short && !may_list_freed_entries_) {
+        const Status status = segment == last_file ? co_await check_last_entry(segment, end) : absl::OkStatus();
+        if (status.ok()) continue;
+        if (absl::IsDeadlineExceeded(status)) co_return status;
+      }
       if (Status status = co_await check_segment(segment); !status.ok()) co_return status;
     }
     if (state_.release_mark <= state_.binding.release_number) co_return absl::OkStatus();
@@ -171,18 +178,18 @@ class LogRecovery {
     co_return co_await write_batch(std::move(batch));
   }
 
-  // Whether the last entry that the index lists in `segment` is intact. False if there is none.
-  Task<bool> has_last_entry(std::uint32_t segment, std::uint32_t end) {
+  // Succeeds if the last entry that the index lists in `segment` is intact.
+  Task<Status> check_last_entry(std::uint32_t segment, std::uint32_t end) {
     std::vector<ListedEntry> entries;
     for (std::uint32_t begin = end, distance = kVolumeBlockSize; entries.empty() && begin > 0; distance *= 2) {
       begin -= std::min(begin, distance);
       entries = catalog_.scan_log({segment, begin}, {segment + 1}, kNoLimit).value_or(entries);
     }
-    if (entries.empty()) co_return false;
+    if (entries.empty()) co_return absl::NotFoundError("the segment has no entry");
     auto read_entry = [volume_id = state_.binding.volume_id, entry = entries.back()](Volume& volume) {
       return read_log_entry(volume, volume_id, entry.address, entry.id, /*verify_data=*/true).status();
     };
-    co_return (co_await await_job(runtime_, volume_, kRecoveryJobTimeout, std::move(read_entry))).ok();
+    co_return co_await await_job(runtime_, volume_, std::move(read_entry));
   }
 
   Task<Status> check_segment(std::uint32_t segment) {
@@ -195,7 +202,7 @@ class LogRecovery {
     auto find_missing = [volume_id = state_.binding.volume_id, listed = std::move(*entries)](Volume& volume) mutable {
       return find_missing_entries(volume, volume_id, std::move(listed));
     };
-    const auto missing = co_await await_job(runtime_, volume_, kRecoveryJobTimeout, std::move(find_missing));
+    const auto missing = co_await await_job(runtime_, volume_, std::move(find_missing));
     if (!missing.ok()) co_return missing.status();
     WriteBatch batch;
     for (const ListedEntry& entry : *missing) {

@@ -6,9 +6,6 @@
 
 namespace tierq {
 
-// A volume whose job at the start takes longer has failed.
-inline constexpr Duration kRecoveryJobTimeout = 60s;
-
 // Reads the superblock and the release mark, and lists the segments with their actual sizes. Blocks.
 Result<LogState> inspect_volume(Volume& volume);
 

@@ -36,9 +36,11 @@ class VolumeJobs {
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };
 
-// Awaits a write job that returns a `Status` or a `Result`. Fails with kDeadlineExceeded after `timeout`.
+// Awaits a write job that returns a `Status` or a `Result`. Fails with kDeadlineExceeded once the volume has made no
+// progress for 10 s, which is well below the time after which the cluster gives up a node that has not started.
 template <typename Job>
-Task<std::invoke_result_t<Job&, Volume&>> await_job(Runtime& runtime, Volume& volume, Duration timeout, Job job) {
+Task<std::invoke_result_t<Job&, Volume&>> await_job(Runtime& runtime, Volume& volume, Job job) {
+  constexpr Duration kHangTimeout = 10s;
   std::invoke_result_t<Job&, Volume&> result = absl::DeadlineExceededError("its I/O does not complete");
   Signal signal(runtime);
   VolumeJobs jobs(volume);
@@ -46,7 +48,13 @@ Task<std::invoke_result_t<Job&, Volume&>> await_job(Runtime& runtime, Volume& vo
     result = std::move(job_result);
     signal.notify();
   });
-  co_await signal.wait_until(runtime.now() + timeout);
+  // Counts waits rather than time, so that a pause of the process is not taken for a hang.
+  Duration stall{};
+  for (std::uint64_t count = volume.get_progress_count(); stall < kHangTimeout;) {
+    if (co_await signal.wait_until(runtime.now() + 1s)) break;
+    const std::uint64_t earlier_count = std::exchange(count, volume.get_progress_count());
+    stall = count == earlier_count ? stall + 1s : Duration::zero();
+  }
   co_return result;
 }
 

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "server/node/cluster_fixture.h"
+#include "server/node/startup/volume_importer.h"
 #include "storage/campaign/shard_damage.h"
 
 namespace tierq {
@@ -115,6 +116,41 @@ TEST_F(DiskVolumeTest, LostIndexIsRefusedUntilItIsDeclaredAndThenRebuildsNoShard
   read_all_keys();
 }
 
+TEST_F(DiskVolumeTest, MissingMountIsRefusedBesideADeclaredIndex) {
+  start_cluster();
+  cluster_->set_disk_declared_empty(0, true);
+  EXPECT_THAT(start_refused_node([&] {
+                cluster_->get_node_disk(0).wipe_index();
+                get_directory(1) = {};
+              }),
+              HasSubstr("disk 1: the disk has been used, but this directory is empty"));
+}
+
+TEST_F(DiskVolumeTest, ImportTakesTheShardsOfReplacedVolumes) {
+  config_.node_count = kGroupSize;
+  config_.node.disk_count = 1;
+  start_cluster();
+  run_for(1s);
+  constexpr NodeId kLostCount = 4;
+  std::vector<SimDirectory> volumes;
+  for (NodeId node = 0; node < kLostCount; ++node) kill_node(node);
+  for (NodeId node = 0; node < kLostCount; ++node) {
+    volumes.push_back(std::exchange(get_directory(0, node), {.files = {{kEmptyDiskMarkerName, {}}}}));
+    restart_node(node);
+  }
+  run_for(30s);
+  ASSERT_GT(campaign::audit_storage(*cluster_)->missing_shard_count, 0);
+  Runtime& runtime = cluster_->get_simulator().get_supervisor();
+  for (NodeId node = 0; node < kLostCount; ++node) {
+    SimDisk disk = cluster_->get_node_disk(node);
+    disk.get_directory(0) = volumes[node];
+    SimStorage storage(runtime, disk);
+    expect_ok(run_task(import_volume(runtime, cluster_->get_access(), storage)).status());
+  }
+  expect_whole();
+  read_all_keys();
+}
+
 TEST_F(DiskVolumeTest, WriteErrorFailsAndRebuildsOneOfTwelveDisks) {
   config_.node.disk_count = 12;
   start_cluster();
@@ -139,6 +175,22 @@ TEST_F(DiskVolumeTest, NodeStartsWithoutAnUnreadableVolume) {
   expect_whole();
   const NodeInfo node = fetch_map().nodes[0];
   EXPECT_TRUE(node.up && !node.disks[0].failed && node.disks[1].failed);
+}
+
+TEST_F(DiskVolumeTest, NodeStartsWithoutAHungVolumeLongBeforeItWouldBeOut) {
+  start_cluster();
+  get_directory(1).is_hung = true;
+  restart_node(0);
+  run_for(15s);
+  const NodeInfo node = fetch_map().nodes[0];
+  EXPECT_TRUE(node.up && !node.disks[0].failed && node.disks[1].failed);
+}
+
+TEST_F(DiskVolumeTest, UnwritableVolumeIsRefusedBeforeTheUpgradeIsFinalized) {
+  config_.controller.initial_format_version = kPreviousFormatVersion;
+  start_cluster();
+  EXPECT_THAT(start_refused_node([&] { get_directory(1).write_error = absl::PermissionDeniedError("read-only"); }),
+              HasSubstr("the node cannot write there: read-only"));
 }
 
 TEST_F(DiskVolumeTest, FullDiskLeavesTheOtherInUseAndDeletesFreeIt) {

@@ -58,6 +58,21 @@ TEST_F(ShardMigrationTest, KeepsEveryShardThroughPowerLossesOfAllNodes) {
   read_all_keys();
 }
 
+TEST_F(ShardMigrationTest, ShardsStayInTheIndexesWhileNoVolumeCanBeFormatted) {
+  start_cluster();
+  const auto set_write_errors = [&](const Status& error) {
+    for (NodeId node = 0; node < kGroupSize; ++node) cluster_->get_node_disk(node).get_directory(0).write_error = error;
+  };
+  set_write_errors(absl::PermissionDeniedError("injected"));
+  finalize_upgrade();
+  run_for(5s);
+  read_all_keys();
+  set_write_errors(absl::OkStatus());
+  run_for(30s);
+  EXPECT_EQ(count_keys(KeySpace::kShardData), 0);
+  expect_whole();
+}
+
 TEST_F(ShardMigrationTest, RunsBesideReadsOverwritesAndDeletes) {
   start_cluster();
   run_for(5s);
