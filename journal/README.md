@@ -619,6 +619,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1631](1631-cost-model.md) The cost model of a device
 - [1632](1632-measurements-on-block-devices.md) Measurements on block devices
 - [1633](1633-a-replaced-proposal-was-acknowledged.md) A replaced proposal was acknowledged
+- [1640](1640-shard-log.md) A log per disk
 - [1650](1650-errors-at-a-writes-deadline.md) Errors at a throttled write's deadline
 - [1651](1651-credit-without-a-new-release-level.md) Credit without a new release level
 - [1652](1652-proportion-within-a-shed-tier.md) The proportion within a shed tier

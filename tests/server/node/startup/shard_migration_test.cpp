@@ -73,6 +73,46 @@ TEST_F(ShardMigrationTest, ShardsStayInTheIndexesWhileNoVolumeCanBeFormatted) {
   expect_whole();
 }
 
+TEST_F(ShardMigrationTest, TransientReadErrorsOfValuesOnAllNodesLoseNothingAlsoDuringTheMigration) {
+  start_cluster();
+  const auto set_read_errors = [&](const Status& error) {
+    for (NodeId node = 0; node < kGroupSize; ++node)
+      cluster_->get_node_disk(node).set_read_error(make_storage_key(KeySpace::kShardData), error);
+  };
+  for (const bool is_finalizing : {false, true}) {
+    const std::uint64_t earlier_count = sum_node_stats(&NodeStats::corrupt_shard_count);
+    set_read_errors(absl::DataLossError("injected"));
+    if (is_finalizing) finalize_upgrade();
+    for (NodeId node = 0; node < kGroupSize; ++node)
+      expect_ok(call_node(node, InjectFault{FaultKind::kSweep}).status());
+    run_for(15s);
+    EXPECT_GT(sum_node_stats(&NodeStats::corrupt_shard_count), earlier_count + kKeyCount);
+    set_read_errors(absl::OkStatus());
+    expect_whole();
+    read_all_keys();
+  }
+  EXPECT_EQ(count_keys(KeySpace::kShardData), 0);
+}
+
+TEST_F(ShardMigrationTest, DamagedValuesAreRebuiltWithOrWithoutAReportOfEach) {
+  start_cluster();
+  for (const bool is_each_reported : {true, false}) {
+    run_for(30s);
+    WriteBatch batch;
+    batch.put(make_storage_key(KeySpace::kDamageReport), {});
+    for (const auto& [key, value] : cluster_->get_node_disk(0).get_entries()) {
+      if (!key.starts_with(make_storage_key(KeySpace::kShardData))) continue;
+      batch.put(key, {});
+      if (is_each_reported) batch.put(make_storage_key(KeySpace::kDamageReport, key), {});
+    }
+    expect_ok(cluster_->get_node_disk(0).apply_batch(batch));
+    ASSERT_GT(campaign::audit_storage(*cluster_)->missing_shard_count, 0);
+    restart_node(0);
+    run_for(1s);
+    expect_whole();
+  }
+}
+
 TEST_F(ShardMigrationTest, RunsBesideReadsOverwritesAndDeletes) {
   start_cluster();
   run_for(5s);
