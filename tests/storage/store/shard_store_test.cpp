@@ -1,6 +1,7 @@
 #include "storage/store/shard_store.h"
 
 #include <absl/strings/escaping.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -105,6 +106,7 @@ class SimulatedDisk {
 Bytes make_block_data() { return Bytes(3000, 'x'); }  // NOLINT(modernize-return-braced-init-list)
 
 class ShardStoreTest : public testing::Test, public SimulatedDisk {};
+using KnownIssueShardStore = ShardStoreTest;
 
 TEST(LogFormatTest, EncodesAnEntry) {
   const LogEntryHeader header{{"k", {1, 2, 3}, 4, 5}, 7, {compute_crc32c("data")}, 4};
@@ -308,6 +310,98 @@ TEST_F(ShardStoreTest, EarlierCopyOfThePaddedVolumeReportsTheLaterShards) {
   start();
   EXPECT_TRUE(is_reported(8));
   EXPECT_FALSE(is_reported(7));
+}
+
+TEST_F(KnownIssueShardStore, EarlierCopyOfAPaddedSegmentThatIsNotTheLastReportsTheLaterShards) {
+  disk.set_config({.minimum_sync_latency = 8ms, .maximum_sync_latency = 8ms});
+  for (std::uint64_t number = 0; number < 8; ++number) ASSERT_TRUE(write_shard(number, make_block_data()).ok());
+  const SimFile snapshot = get_files().at(make_segment_name(1));
+  ASSERT_TRUE(write_shard(8, make_block_data()).ok());
+  start();
+  ASSERT_TRUE(write_shard(9, make_block_data()).ok());
+  cut_power();
+  get_files().at(make_segment_name(1)) = snapshot;
+  start();
+  ASSERT_FALSE(read_shard(8).ok());
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reported(8)), "is_reported");
+}
+
+// The start finds that the volume lacks shard 1, but the volume's current state then returns.
+TEST_F(ShardStoreTest, EarlierCopyOfTheVolumeLeavesTheCurrentOneIntact) {
+  ASSERT_TRUE(write_shard(0, make_block_data()).ok());
+  const SimDirectory earlier_volume = disk.get_directory(0);
+  start();
+  ASSERT_TRUE(write_shard(1, make_block_data()).ok());
+  cut_power();
+  const SimDirectory current_volume = std::exchange(disk.get_directory(0), earlier_volume);
+  start();
+  ASSERT_TRUE(write_shard(2, make_block_data()).ok());
+  free_space();
+  cut_power();
+  disk.get_directory(0) = current_volume;
+  start();
+  free_space();
+  EXPECT_EQ(read_shard(1).value_or(""), make_block_data());
+  EXPECT_TRUE(is_reported(2));
+}
+
+// The index and the volume are each replaced by a random earlier state, or the index by none.
+void run_with_rollbacks(std::uint64_t seed) {
+  Random random(seed);
+  SimulatedDisk node(seed, {.maximum_sync_latency = random.draw_duration(200us, 10ms)});
+  const auto make_data = [](std::uint64_t number) {
+    return Bytes(number * number * 17, static_cast<char>('a' + number));
+  };
+  constexpr std::uint64_t kShardCount = 24;
+  std::vector<SimDisk> snapshots;
+  for (int round = 0; round < 8; ++round) {
+    for (std::uint64_t count = random.draw_below(40); count > 0; --count) {
+      const std::uint64_t number = random.draw_below(kShardCount);
+      if (random.draw_bool(0.6)) {
+        node.start_write(number, make_data(number), [](const Status& /*status*/) {});
+      } else {
+        node.store->erase_shard(make_id(number));
+      }
+      if (random.draw_bool(0.1)) node.simulator.run_for(1s);
+      if (random.draw_bool(0.1)) snapshots.push_back(node.disk);
+      node.store->start_maintenance([](const Status& /*status*/) {});
+      node.simulator.run_for(random.draw_duration(0ms, 10ms));
+    }
+    node.cut_power();
+    if (!snapshots.empty() && random.draw_bool(0.5)) {
+      const std::size_t index = random.draw_below(snapshots.size());
+      SimDisk snapshot = snapshots[index];
+      snapshots.resize(index + 1, snapshot);
+      if (random.draw_bool(0.5)) {
+        node.disk.get_directory(0) = snapshot.get_directory(0);
+      } else {
+        snapshot.get_directory(0) = node.disk.get_directory(0);
+        node.disk = snapshot;
+      }
+    }
+    node.start();
+    node.free_space();
+    for (std::uint64_t number = 0; number < kShardCount; ++number) {
+      const Result<Bytes> data = node.read_shard(number);
+      if (node.is_reported(number)) {
+        node.store->mark_suspect(make_id(number));
+        WriteBatch batch;
+        batch.erase(make_storage_key(KeySpace::kDamageReport, node.get_catalog().make_data_key(make_id(number))));
+        node.storage->write(std::move(batch), [](const Status& /*status*/) {});
+      }
+      ASSERT_TRUE(data.ok() || !node.store->contains_shard(make_id(number)).value())
+          << "round " << round << ", shard " << number << ": " << data.status();
+      ASSERT_EQ(data.value_or(make_data(number)), make_data(number));
+    }
+    node.simulator.run_for(100ms);
+  }
+}
+
+TEST(ShardStoreRollbackTest, ListsNoMissingShardWithoutAReport) {
+  for (std::uint64_t seed = 1; seed <= 2000; ++seed) {
+    SCOPED_TRACE(seed);
+    run_with_rollbacks(seed);
+  }
 }
 
 TEST_F(ShardStoreTest, WipeDropsTheWriteInProgressAndFreesAllSpace) {
