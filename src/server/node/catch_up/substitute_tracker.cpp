@@ -56,14 +56,16 @@ void SubstituteTracker::handle_map_change(const MapChanges& changes) {
 }
 
 void SubstituteTracker::run_maintenance() {
-  for (const auto& [group, membership] : node_.memberships.get_memberships())
-    queue_requests(*membership, membership->unprotected_slots);
+  for (const GroupId group : node_.memberships.take_unprotected_groups()) {
+    if (Membership* membership = node_.memberships.find_membership(group))
+      queue_requests(*membership, membership->unprotected_slots);
+  }
 }
 
 void SubstituteTracker::queue_requests(Membership& membership, std::bitset<kGroupSize> slots) {
   if (slots.none()) return;
   for (std::uint8_t index = 0; index < kGroupSize; ++index) {
-    if (!slots[index] || index == membership.slot) continue;
+    if (!slots[index]) continue;
     const Slot slot{membership.membership_interval.group, index};
     queued_slots_.insert(slot);
     if (membership.unprotected_slots[index]) unprotected_slots_.insert(slot);
@@ -75,12 +77,6 @@ void SubstituteTracker::queue_requests(Membership& membership, std::bitset<kGrou
 
 void SubstituteTracker::describe_requests(NodeReport& report) const {
   for (const auto& [group, slot] : unprotected_slots_) report.uncertain_slots.push_back({group, slot});
-  for (const auto& [group, membership] : node_.memberships.get_memberships()) {
-    for (std::uint8_t slot = 0; slot < kGroupSize && membership->unprotected_slots.any(); ++slot) {
-      if (membership->unprotected_slots[slot] && slot != membership->slot)
-        report.uncertain_slots.push_back({group, slot});
-    }
-  }
   if (is_sending_ || barrier_count_ > 0) report.has_pending_merges = true;
 }
 

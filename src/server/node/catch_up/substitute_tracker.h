@@ -13,12 +13,6 @@ namespace tierq {
 struct SubstitutedSlots {
   std::bitset<kGroupSize> slots;
   bool has_deficit = false;  // The record's shards are spread over the failure domains worse than its members.
-
-  // Call once the member's vote for the record is durable.
-  void add_to_membership(Membership& membership) const {
-    membership.substituted_slots |= slots;
-    if (has_deficit) membership.unprotected_slots |= slots;
-  }
 };
 
 SubstitutedSlots find_substituted_slots(const ClusterMap& map, const KeyLocation& key_location, const Record& record);

@@ -200,11 +200,22 @@ void MembershipTable::request_merge(GroupId group) {
   handlers_.on_merge_needed(position->second);
 }
 
+void MembershipTable::mark_substituted_slots(Membership& membership, std::bitset<kGroupSize> slots, bool has_deficit) {
+  slots.reset(membership.slot);
+  membership.substituted_slots |= slots;
+  if (!has_deficit) return;
+  membership.unprotected_slots |= slots;
+  unprotected_groups_.insert(membership.membership_interval.group);
+}
+
 void MembershipTable::describe_membership(const Membership& membership, NodeReport& report) const {
   const GroupId group = membership.membership_interval.group;
   if (membership.is_merge_pending()) report.has_pending_merges = true;
   if (membership.served_merge_count < membership.uncertain_merge_count)
     report.uncertain_slots.push_back({group, membership.slot});
+  for (std::uint8_t slot = 0; slot < kGroupSize && membership.unprotected_slots.any(); ++slot) {
+    if (membership.unprotected_slots[slot]) report.uncertain_slots.push_back({group, slot});
+  }
   if (membership.is_complete()) return;
   report.incomplete_groups.push_back(group);
   if (!membership.is_synced()) report.unsynced_groups.push_back(group);

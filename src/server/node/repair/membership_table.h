@@ -241,6 +241,12 @@ class MembershipTable {
 
   void request_merge(GroupId group);
 
+  // Call once the vote of `membership` is durable for a record that places the shards of `slots` elsewhere or nowhere.
+  void mark_substituted_slots(Membership& membership, std::bitset<kGroupSize> slots, bool has_deficit);
+
+  // The groups that have gained `Membership::unprotected_slots` since the last call.
+  absl::btree_set<GroupId> take_unprotected_groups() { return std::exchange(unprotected_groups_, {}); }
+
   // The last epoch that may have changed where the shards of the group of `membership` are.
   [[nodiscard]] Epoch get_change_epoch(const Membership& membership) const {
     return std::max(node_change_epoch_, membership.group_epoch);
@@ -293,6 +299,7 @@ class MembershipTable {
   absl::btree_map<GroupId, MembershipPtr> memberships_;
   absl::btree_set<GroupId> unsynced_groups_;
   absl::btree_set<GroupId> repair_groups_;
+  absl::btree_set<GroupId> unprotected_groups_;
   std::vector<Membership*> by_group_;
   std::vector<std::vector<MembershipPtr>> by_disk_;
 };

@@ -260,7 +260,8 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
     }
     if (status.ok() && is_newer && membership != nullptr)
       node_.memberships.check_record(*membership, request.key, request.record);
-    if (status.ok() && membership != nullptr) substituted_slots.add_to_membership(*membership);
+    if (status.ok() && membership != nullptr)
+      node_.memberships.mark_substituted_slots(*membership, substituted_slots.slots, substituted_slots.has_deficit);
 
     // The epoch is checked again: a member that joined meanwhile may have scanned this node before the record was
     // durable.
