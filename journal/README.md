@@ -624,6 +624,9 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1651](1651-credit-without-a-new-release-level.md) Credit without a new release level
 - [1652](1652-proportion-within-a-shed-tier.md) The proportion within a shed tier
 - [1653](1653-urgent-repair-beside-restarts.md) Urgent repair wasted reads beside restarting nodes
+- [1670](1670-holding-down-a-flapping-node.md) Holding down a flapping node
+- [1671](1671-repair-by-risk.md) Repair by risk
+- [1672](1672-merges-of-a-nodes-own-groups.md) Merges of a node's own groups, and a rack that the status did not name
 - [1680](1680-https-in-whole-steps.md) HTTPS in whole steps
 - [1681](1681-aes-gcm-with-vaes.md) AES-GCM with VAES
 - [1682](1682-page-faults-and-crc64.md) Page faults of large GETs, and CRC64NVME
