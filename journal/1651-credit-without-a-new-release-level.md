@@ -37,7 +37,8 @@ I suspected that behind a failure of `weight` in `sold-out.toml`, but the change
 and -0.27, held, -0.02, held with credit too. Its timeline shows why. Behind the lossy link the work at the disks swings between about 1 s and 10 s, with a period of 2 s, and the tiers take turns.
 A window of 30 s thus ends at an arbitrary phase. The window's controller oscillates there, which is not fixed.
 
-Two trees later, the failure of `weight` in `sold-out.toml` was gone again, without a change of the scheduler.
+Two trees later, the failure of `weight` in `sold-out.toml` was gone again, without a change of the scheduler. Its seed 2 had a p99 during repair of 9.4 ms with these changes, against a target of 10.8 ms,
+and of about 12.2 ms after the next change of the nodes' messages. Stress scenario 28 spans -0.06 to -0.09 in `reservation` over four seeds without credit, and -0.06 to -0.12 with it.
 
 Scenario 12 has a real cause that credit does not touch. All nodes pause for 2 s, and reserved releases need no room, so they go on. Afterwards the disks hold 35-45 s of work, nearly 2 s each. Reservations
 and repair take all but a few percent of the capacity, so that queue stays for the rest of the run, and requests with a timeout of 3 s expire in it. The gateways defer releases only above their bound of 6,144 I/Os, which 22 slow disks never reach.
