@@ -57,3 +57,9 @@ The simulator, with unlimited CPU time, ran 150 nodes of 12 disks of 60 ms at 4,
 So merges are not the cause. In the 2 s between the loss and the start of repair, the median stays at 169 ms. It then jumps to 378 ms, and about doubles in every tier.
 Repair takes 37.5% of the disks' time beside the tenants' 59.9%, so the disks are 97% busy. The likely cause is that repair fills the idle time with I/Os that reads then
 wait for. A run with a lower repair ceiling would test that, and was not made. Messages were not counted by type.
+
+## A location is no proof
+An independent reading found a loss that this design had introduced. A gateway that has just lost its links to two members sends them their shards, and lists them in the record beside the substitute. No voter marked those slots, so after
+the substitute's loss the group counted as complete with 7 shards, and two more losses destroyed the object (`SilentMemberTest`, 4 of 4 cases). A slot with any location on a substitute is now marked. The model takes the locations for true, which is why it held.
+
+The mark is also computed after the vote's sync, by the map of that moment. Otherwise a substitute that was lost during the sync would have caused no request. That case has no test.

@@ -58,6 +58,45 @@ TEST_F(MissedCommitTest, VoterReachesAMemberThroughOthers) {
   expect_whole_once_redundant();
 }
 
+// The parameters are the time in ms from the partition to the write, and the key. A gateway that does not suspect the
+// two members yet sends them their shards, and lists them among the record's locations.
+class SilentMemberTest : public MissedCommitTest, public testing::WithParamInterface<std::tuple<int, int>> {
+ protected:
+  std::set<NodeId> find_holders(std::uint32_t key) {
+    std::set<NodeId> nodes;
+    for (const auto& [disk, id] : find_shards(key)) nodes.insert(disk.node);
+    return nodes;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, SilentMemberTest, testing::Combine(testing::Values(0, 2000), testing::Range(0, 4)));
+
+TEST_P(SilentMemberTest, ObjectSurvivesTwoLossesOnceTheClusterIsHealthy) {
+  const auto [delay_ms, key] = GetParam();
+  expect_ok(client_->write_key(key + 8, kStripeLayout));
+  run_for(5s);
+  const ClusterMap map = fetch_map();
+  const Bytes stored_key = make_tenant_key(tenant_, campaign::RegisterClient::get_key_name(key));
+  const Group& group = map.groups[KeyLocation(stored_key, map.groups.size()).get_group()];
+  cluster_->get_simulator().get_network().add_partition(
+      {&cluster_->get_gateway_process(0)},
+      {&cluster_->get_node_process(group.disks[0].node), &cluster_->get_node_process(group.disks[1].node)});
+  run_for(std::chrono::milliseconds(delay_ms));
+  expect_ok(client_->write_key(key, kStripeLayout));
+  expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0)));
+  cluster_->heal_partitions();
+  run_for(3s);
+
+  for (const NodeId node : find_holders(key)) {
+    if (!group.find_slot(node)) replace_disks(node);
+  }
+  ASSERT_TRUE(wait_until([&] { return is_redundant(fetch_status()); }));
+  EXPECT_GE(find_holders(key).size(), kGroupSize - 1);
+  for (const std::size_t slot : {2, 3}) kill_node(group.disks[slot].node);
+  run_for(3s);
+  const Status status = client_->read_key(key).status();
+  EXPECT_TRUE(status.ok()) << status;
+}
+
 TEST_F(MissedCommitTest, RemovalOfASubstituteCostsNoShard) {
   // The collection after a restart postpones the next one, in which a draining node would notify the members.
   restart_node(11);

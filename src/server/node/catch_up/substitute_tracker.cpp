@@ -20,10 +20,17 @@ SubstitutedSlots find_substituted_slots(const ClusterMap& map, const KeyLocation
   std::bitset<kGroupSize> slots;
   for (std::uint8_t index = 0; index < kGroupSize; ++index)
     slots[key_location.get_slot(index)] = record.has_shard(index);
+  // A record also lists a silent member, which may never have got the shard that its substitute has.
+  std::bitset<kGroupSize> slots_with_substitute;
   for (const ShardLocation& location : record.locations) {
-    if (location.disk == key_location.get_member(map, location.shard_index))
-      slots.reset(key_location.get_slot(location.shard_index));
+    const std::size_t slot = key_location.get_slot(location.shard_index);
+    if (location.disk == key_location.get_member(map, location.shard_index)) {
+      slots.reset(slot);
+    } else {
+      slots_with_substitute.set(slot);
+    }
   }
+  slots |= slots_with_substitute;
   if (slots.none()) return {};
 
   DomainSpread member_spread = make_spread(map, record.layout);

@@ -9,7 +9,7 @@
 
 namespace tierq {
 
-// The slots that have a shard of a record, but whose members are not among its locations.
+// The slots that have a shard of a record, but whose members are not its only locations.
 struct SubstitutedSlots {
   std::bitset<kGroupSize> slots;
   bool has_deficit = false;  // The record's shards are spread over the failure domains worse than its members.

@@ -222,7 +222,6 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
   }
 
   if (request.is_last_vote && (*member)->is_merging) (*member)->voted_keys.insert(request.key);
-  const SubstitutedSlots substituted_slots = find_substituted_slots(node_.maps.get_map(), key_location, request.record);
 
   // A record that is not newer still waits for an empty batch: the newer one may not be durable yet.
   bool is_newer = request.record.get_rank() > latest->get_rank();
@@ -251,17 +250,20 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
   if (is_newer)
     node_.records.stage_record(batch, (*member)->membership_interval, request.key, request.record,
                                latest->version == Version{});
-  node_.records.write_batch(std::move(batch), [this, group, is_newer, substituted_slots, responder,
+  node_.records.write_batch(std::move(batch), [this, key_location, is_newer, responder,
                                                request = std::move(request)](const Status& status) {
-    Membership* membership = node_.memberships.find_membership(group);
+    Membership* membership = node_.memberships.find_membership(key_location.get_group());
     if (status.ok() && is_newer) claims_.release_claim(request.key, request.record.get_rank().position.base);
     if (status.ok() && is_newer && !request.record.position) {
       node_.fences.record_plain_commit(request.key, request.record.version, request.known_version.value_or(Version{}));
     }
     if (status.ok() && is_newer && membership != nullptr)
       node_.memberships.check_record(*membership, request.key, request.record);
-    if (status.ok() && membership != nullptr)
-      node_.memberships.mark_substituted_slots(*membership, substituted_slots.slots, substituted_slots.has_deficit);
+    if (status.ok() && membership != nullptr) {
+      // By the current map, because a substitute may have been lost during the sync.
+      const auto [slots, has_deficit] = find_substituted_slots(node_.maps.get_map(), key_location, request.record);
+      node_.memberships.mark_substituted_slots(*membership, slots, has_deficit);
+    }
 
     // The epoch is checked again: a member that joined meanwhile may have scanned this node before the record was
     // durable.
