@@ -63,3 +63,8 @@ With real processes, a node whose tmpfs another writer had filled gave up its re
   The writer must then stop reusing a shared block that was freed.
 - **The index's log is appended to**, which takes about 2.7 device writes per commit. That matters only if the index shares a hard disk with the shards.
 - **A failed disk stays failed until the node restarts**, and replacing one needs a restart. `ShardStore` takes a `LogState`, so a command can run `recover_log` for one disk.
+
+## A foreign volume takes its own tails
+Fork seeds 13 and 95 of 1-150 reported that a node had changed a copy's volume. A start replays the logs before any controller has judged the volume, so its index gains the shards that its own logs already had. That is the same
+as RocksDB's replay of its log, which the check never saw. The check now allows added keys of the catalog, the logs and the dirty-key queue, and other ends of segments. It still refuses any other change, and seeds 1-300 pass.
+Replaying only after the registration would keep the stricter check, but the node would then count as up while it reads its logs.

@@ -11,7 +11,7 @@ Both come from a member that has missed a commit and its notice, and so reports 
 | Design | Result |
 |---|---|
 | One batch of digests per peer after every change | Not built. It still visits every group on every node, and does nothing for the second problem. |
-| Voters remember each substitute, and tell a member only when that node changes | Built; commit 5bcc4a14 on the branch `changes-by-substitute`. It held in the model, but failed two `MissedCommitTest` cases, which expect any change to end every missed commit. Its table grows with nodes times groups. |
+| Voters remember each substitute, and tell a member only when that node changes | Built; commit 5bcc4a14. It held in the model, but failed two `MissedCommitTest` cases, which expect any change to end every missed commit. Its table grows with nodes times groups. |
 | Voters mark the slot with a bit, and send their digests after any change (chosen) | At worst, when every slot is marked, it is the first design. It sends nothing if no write used a substitute. |
 
 For the second problem, the same request goes out at once if the record has a deficit, and the voter's report names the slot until the member has taken over.

@@ -18,7 +18,7 @@ std::filesystem::path get_control_path(const std::filesystem::path& directory) {
 }  // namespace
 
 Result<DeviceControlFile> DeviceControlFile::create(const std::filesystem::path& directory, std::size_t device_count) {
-  const Status status =
+  Status status =
       config::write_private_file(get_control_path(directory), std::string(device_count * sizeof(DeviceControl), '\0'));
   if (!status.ok()) return status;
   Result<DeviceControlFile> file = open(directory);

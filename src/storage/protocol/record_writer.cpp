@@ -65,7 +65,7 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
   Status status;
   std::unique_ptr<CommitRound> round;
   Duration timeout = kRoundTimeout;
-  bool has_timed_out = false;
+  Duration min_timeout{};
   do {
     if (has_found_later_version(round.get(), request)) {
       status = co_await prepare_repetition(key, *round, precondition, deadline);
@@ -99,7 +99,7 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
     if (!status.ok() && runtime_.now() >= end_time) {
       timeout = maps_.get_retry_budget().get_next_timeout(timeout);
       // A second timeout suggests slow syncs rather than a lost frame, and each round waits for a sync of its own.
-      if (std::exchange(has_timed_out, true)) timeout = std::max(timeout, 2 * kRoundTimeout);
+      timeout = std::max(timeout, std::exchange(min_timeout, 2 * kRoundTimeout));
     }
     votes = round->get_votes();
     // Any record but a tail stripe may still take effect through a write-back.

@@ -31,7 +31,7 @@ ShardStore::Log::Log(ShardStore& store, const LogState& state)
                space.add_erased_extent({segment, offset, kMaxLogOffset - offset});
              }) {}
 
-ShardStore::ShardStore(Runtime& runtime, Storage& storage, std::uint8_t disk_index, LogState state)
+ShardStore::ShardStore(Runtime& runtime, Storage& storage, std::uint8_t disk_index, const LogState& state)
     : runtime_(runtime),
       storage_(storage),
       disk_index_(disk_index),
@@ -124,7 +124,7 @@ void ShardStore::start_read(const ShardId& id, bool verify_data, ReadCallback on
   }
   storage_.read(
       key, /*allows_file_range=*/false,
-      [this, id, verify_data, on_read = std::move(on_read)](Result<std::optional<StoredValue>> value) mutable {
+      [this, id = id, verify_data, on_read = std::move(on_read)](Result<std::optional<StoredValue>> value) mutable {
         if (!value.ok()) {
           on_read(value.status());
           return;

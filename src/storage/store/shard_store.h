@@ -22,7 +22,7 @@ class ShardStore {
   using StageHandler = std::function<void(WriteBatch&, const Bytes& key)>;
 
   // `state` is from `recover_log`, or from `inspect_volume` if the volume is unused.
-  ShardStore(Runtime& runtime, Storage& storage, std::uint8_t disk_index, LogState state);
+  ShardStore(Runtime& runtime, Storage& storage, std::uint8_t disk_index, const LogState& state);
 
   void set_stage_handler(StageHandler handler) { on_stage_ = std::move(handler); }
 

@@ -122,7 +122,7 @@ TEST_P(MissedCommitRackTest, EveryObjectSurvivesARackThatTheStatusDoesNotName) {
   }
   const std::vector<std::string> racks = fetch_unprotected_racks();
   const std::string health = monitoring::format_health(fetch_status());
-  for (NodeId node = 2; node < node_count; node += 3) kill_node(node);
+  for (std::size_t node = 2; node < node_count; node += 3) kill_node(static_cast<NodeId>(node));
   cluster_->heal_partitions();
   run_for(5s);
   EXPECT_THAT(racks, testing::IsEmpty());

@@ -15,7 +15,18 @@ bool has_same_data(const SimDisk& left, const SimDisk& right) {
       entries.erase(make_storage_key(KeySpace::kNodeMetadata, name));
     return entries;
   };
-  return load_entries(left) == load_entries(right);
+  SimDisk::Entries entries = load_entries(left);
+  SimDisk::Entries expected = load_entries(right);
+  // Every start lets the index take the tails of the node's own logs, which adds keys and moves the segments' ends.
+  constexpr std::array kReplayedSpaces{KeySpace::kShardCatalog, KeySpace::kLogEntry, KeySpace::kErasedExtent,
+                                       KeySpace::kDirtyKeyQueue};
+  const auto is_segment_end = [](const auto& entry) { return KeySpace{entry.first.front()} == KeySpace::kLogSegment; };
+  absl::erase_if(expected, is_segment_end);
+  absl::erase_if(entries, [&](const auto& entry) {
+    return is_segment_end(entry) ||
+           (!expected.contains(entry.first) && std::ranges::count(kReplayedSpaces, KeySpace{entry.first.front()}) > 0);
+  });
+  return entries == expected;
 }
 
 void OperatorMistakes::unmount_volume(NodeId node, bool is_declared_empty) {

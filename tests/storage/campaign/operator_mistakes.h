@@ -11,7 +11,7 @@ namespace tierq::campaign {
 
 using ConsensusSnapshot = std::map<std::string, KeyValue>;
 
-// Ignores the keys that every start of a node writes.
+// Ignores the keys that every start of a node writes, and those that `left` has gained from the tails of its logs.
 bool has_same_data(const SimDisk& left, const SimDisk& right);
 
 // The mistakes that operators make with volumes and with the consensus store, and how they mend them. All are blocking.

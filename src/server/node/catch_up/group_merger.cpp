@@ -47,6 +47,16 @@ const Record* find_newest(const auto& copies) {
       .record;
 }
 
+// Whether a merge that began at `start_time` need not wait for the silent members. Records when a read quorum first
+// answered.
+bool check_sources(Membership& membership, const SourceCount& sources, TimePoint start_time, std::size_t lost_count,
+                   bool is_silent_member_up) {
+  if (sources.has_read_quorum()) membership.quorum_time = std::min(membership.quorum_time, start_time);
+  return sources.is_sufficient() || sources.is_exhaustive(lost_count) ||
+         (sources.has_read_quorum() && sources.has_current_holder() &&
+          start_time - membership.quorum_time >= (is_silent_member_up ? kLossTimeout : kStartTimeout));
+}
+
 }  // namespace
 
 // Every member has had each live record from before `tombstone_epoch`. A source that has not voted since then was
@@ -246,10 +256,7 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
   std::vector<NodeId> lost_nodes;  // Until they answer.
   std::vector<NodeId> up_nodes;    // The same.
   const auto has_enough_sources = [&] {
-    if (sources.has_read_quorum()) membership.quorum_time = std::min(membership.quorum_time, result.start_time);
-    return sources.is_sufficient() || sources.is_exhaustive(lost_nodes.size()) ||
-           (sources.has_read_quorum() && sources.has_current_holder() &&
-            result.start_time - membership.quorum_time >= (up_nodes.empty() ? kStartTimeout : kLossTimeout));
+    return check_sources(membership, sources, result.start_time, lost_nodes.size(), !up_nodes.empty());
   };
   std::vector<NodeId> joining_nodes;
   if (own_state == MemberState::kJoining) joining_nodes.push_back(node_.config.id);

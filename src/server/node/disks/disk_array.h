@@ -123,8 +123,8 @@ class DiskArray {
 
  private:
   struct Unit {
-    Unit(std::unique_ptr<Disk> queue, Runtime& runtime, Storage& storage, std::uint8_t disk_index, LogState log)
-        : disk(std::move(queue)), shards(runtime, storage, disk_index, std::move(log)) {}
+    Unit(std::unique_ptr<Disk> queue, Runtime& runtime, Storage& storage, std::uint8_t disk_index, const LogState& log)
+        : disk(std::move(queue)), shards(runtime, storage, disk_index, log) {}
 
     std::unique_ptr<Disk> disk;
     ShardStore shards;

@@ -56,7 +56,7 @@ Bytes append_checksum(const Bytes& content) { return content + wire::encode(comp
 Result<Bytes> load_checksummed_file(Volume& volume, const std::string& name) {
   const auto file = volume.open_file(name);
   if (!file.ok()) return file.status();
-  const Result<Bytes> stored = (*file)->read(0, kVolumeBlockSize);
+  Result<Bytes> stored = (*file)->read(0, kVolumeBlockSize);
   if (!stored.ok()) return stored;
   Bytes content = stored->substr(0, stored->size() - std::min(stored->size(), sizeof(std::uint32_t)));
   if (append_checksum(content) != *stored) return absl::DataLossError(fmt::format("its file {} is damaged", name));

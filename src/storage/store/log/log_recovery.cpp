@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <limits>
 
+#include <ranges>
+
 #include "runtime/completion.h"
 #include "runtime/storage_keys.h"
 #include "storage/store/dirty_key_queue.h"
@@ -44,12 +46,12 @@ Result<std::vector<ListedEntry>> find_missing_entries(Volume& volume, std::uint6
   if (!ranges.ok()) return ranges.status();
   std::vector<ListedEntry> missing;
   bool has_intact_entry = false;
-  for (auto entry = entries.rbegin(); entry != entries.rend(); ++entry) {
-    if (has_intact_entry && !entry->address.is_packed() && is_allocated(*ranges, entry->address)) continue;
-    if (read_log_entry(volume, volume_id, entry->address, entry->id, /*verify_data=*/true).ok()) {
+  for (ListedEntry& entry : std::views::reverse(entries)) {
+    if (has_intact_entry && !entry.address.is_packed() && is_allocated(*ranges, entry.address)) continue;
+    if (read_log_entry(volume, volume_id, entry.address, entry.id, /*verify_data=*/true).ok()) {
       has_intact_entry = true;
     } else {
-      missing.push_back(std::move(*entry));
+      missing.push_back(std::move(entry));
     }
   }
   return missing;
