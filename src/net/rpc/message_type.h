@@ -31,6 +31,7 @@ enum class MessageType : std::uint8_t {
   kProbeDisks = 47,
   kRestoreRecords = 170,
   kRetryRepair = 171,
+  kRequireMerge = 248,
 
   // Tenant shares, served by nodes: 48 to 63.
   kWriteClaims = 49,

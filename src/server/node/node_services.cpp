@@ -22,7 +22,7 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
              memberships_,        unconfirmed_records_, fences_},
       collector_(state_),
       shard_service_(state_, collector_, environment_.server),
-      record_service_(state_, shard_service_, environment_.tenants, environment_.server),
+      record_service_(state_, shard_service_, substitutes_, environment_.tenants, environment_.server),
       share_server_(environment_.config.id, environment_.maps, environment_.tenants, environment_.raises,
                     environment_.storage, environment_.server,
                     [this](GroupId group) {
@@ -71,6 +71,7 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
 
 void NodeServices::handle_map_change(const MapChanges& changes) {
   memberships_.update_memberships(changes, environment_.metadata.store_ids);
+  substitutes_.handle_map_change(changes);
   voted_epochs_.handle_map_change();
   inventory_.handle_map_change();
   purger_.handle_map_change();
@@ -122,6 +123,7 @@ void NodeServices::fill_report(NodeReport& report) {
     std::ranges::transform(service_time, stats.service_time, service_time.begin(), std::plus());
     report.repair_times.push_back(stats.service_time[static_cast<std::size_t>(IoClass::kRepair)]);
   }
+  report.has_pending_merges = substitutes_.has_open_requests();
   report.activity.queued_count = static_cast<std::uint32_t>(disks_.get_queued_count());
   for (const auto& [group, membership] : memberships_.get_memberships()) {
     report.swept_epoch = std::min(report.swept_epoch, membership->swept_epoch);

@@ -5,6 +5,7 @@
 #include "scheduling/share/share_server.h"
 #include "server/node/catch_up/merge_queue.h"
 #include "server/node/catch_up/merge_service.h"
+#include "server/node/catch_up/substitute_tracker.h"
 #include "server/node/gc/collection_index.h"
 #include "server/node/gc/sweeper.h"
 #include "server/node/gc/tail_stripe_collector.h"
@@ -78,6 +79,8 @@ class NodeServices {
   NodeState state_;
   Collector collector_;
   ShardService shard_service_;
+  SubstituteTracker substitutes_{state_, environment_.server, [this] { sweeper_.request_required_merges(); },
+                                 environment_.request_heartbeat};
   RecordService record_service_;
   ShareServer share_server_;
   ShardInventory inventory_;

@@ -31,6 +31,8 @@ struct MergeReply {
   std::int64_t shard_bytes = 0;  // Of all slots together, by the member's records.
 
   VotedEpochs voted_epochs;
+
+  bool tracks_substitutes = false;  // The member sends `RequireMerge`. Earlier releases do not.
 };
 
 // Asks for one page of records. If the page has `digest`, the reply leaves it out. Without `digest`, it is a copy.
@@ -60,6 +62,16 @@ struct CompareRecords {
   std::uint32_t hint_count = 0;
   std::optional<RecordDigest> location_digest;  // Must match too, if set.
   bool accepts_joining = false;
+};
+
+// Says that a node which may have the receiver's shards of `groups` has changed in `epoch`. The reply follows once the
+// leader has a report that accounts for this request.
+struct RequireMerge {
+  static constexpr MessageType kType = MessageType::kRequireMerge;
+  using Reply = EmptyReply;
+
+  Epoch epoch = 0;
+  std::vector<GroupId> groups;
 };
 
 }  // namespace tierq

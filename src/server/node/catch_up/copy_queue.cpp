@@ -27,9 +27,8 @@ void CopyQueue::enqueue_copy(MembershipPtr membership) {
 }
 
 Task<> CopyQueue::run_copies(Queue& queue) {
-  const auto get_rank = [this](const MembershipPtr& membership) {
-    return std::tuple(!membership->is_vote_urgent(), !node_.memberships.is_merge_pending(*membership),
-                      membership->missing.size());
+  const auto get_rank = [](const MembershipPtr& membership) {
+    return std::tuple(!membership->is_vote_urgent(), !membership->is_merge_pending(), membership->missing.size());
   };
   for (Duration delay = kStepInterval; !queue.empty();) {
     co_await sleep_for(node_.runtime, delay);
@@ -48,7 +47,7 @@ Task<> CopyQueue::run_copies(Queue& queue) {
 }
 
 bool CopyQueue::is_page_needed(const Membership& membership) const {
-  return membership.is_vote_urgent() || node_.memberships.is_merge_pending(membership) ||
+  return membership.is_vote_urgent() || membership.is_merge_pending() ||
          membership.missing.size() < kMinRepairBacklog ||
          node_.memberships.count_missing_keys(membership.disk_index) < kMinDiskBacklog;
 }

@@ -220,7 +220,7 @@ Task<std::optional<MergeReply>> GroupMerger::fetch_copy(const Membership& member
 }
 
 template <typename Request>
-Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& membership, Request request) {
+Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membership, Request request) {
   const MemberState own_state = membership.state;
   request.group = membership.membership_interval.group;
   request.group_epoch = membership.group_epoch;
@@ -275,6 +275,9 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(const Membership& me
     if (own_state != MemberState::kSynced && sources.is_sufficient() && !disputed_groups_.contains(request.group))
       break;
   }
+  // A commit that the member misses leaves out at most one other member.
+  membership.has_tracking_voters = std::ranges::count_if(result.replies, &MergeReply::tracks_substitutes) >=
+                                   std::ptrdiff_t{kGroupSize - kCommitQuorum};
   if (!has_enough_sources()) co_await ask_migration_sources(request, joining_nodes, result);
   if (!membership.is_current || membership.group_epoch != request.group_epoch || membership.state != own_state)
     co_return absl::AbortedError("the group changed");

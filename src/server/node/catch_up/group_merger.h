@@ -90,7 +90,7 @@ class GroupMerger {
   Task<std::optional<MergeReply>> fetch_copy(const Membership& membership);
 
   template <typename Request>
-  Task<Result<Answers>> ask_members(const Membership& membership, Request request);
+  Task<Result<Answers>> ask_members(Membership& membership, Request request);
 
   // Adds the migration sources that represent the slots of `joining_nodes` to `answers`, and removes those nodes. Their
   // own records are added too, because they may have voted.

@@ -50,7 +50,8 @@ Result<MergeReply> MergeService::answer_request(const Request& request) {
       .purge_epoch = purger_.get_purge_epoch(),
       .tombstone_epoch = node_.maps.get_map().tombstone_epoch,
       .shard_bytes = node_.records.get_usage().get_membership_interval_usage(membership_interval).shard_bytes,
-      .voted_epochs = voted_epochs_.get_epochs(request.group, state)};
+      .voted_epochs = voted_epochs_.get_epochs(request.group, state),
+      .tracks_substitutes = true};
   if (Status status = fill_reply(membership_interval, request, reply); !status.ok()) return status;
   return reply;
 }

@@ -92,8 +92,8 @@ Task<> Sweeper::collect_garbage() {
 
 // A member that does not vote yet is merged by the merge queue, but that merge may have begun before the change.
 Task<> Sweeper::run_early_merges() {
-  const auto is_merged = [this](const MembershipPtr& membership) {
-    return !membership->is_current || membership->merged_epoch >= node_.memberships.get_change_epoch(*membership);
+  const auto is_merged = [](const MembershipPtr& membership) {
+    return !membership->is_current || membership->has_merged();
   };
   for (bool is_finished = true;;) {
     co_await merge_signal_.wait_until(is_finished ? kNever : node_.runtime.now() + kMergeRetryInterval);
@@ -106,7 +106,8 @@ Task<> Sweeper::run_early_merges() {
   }
 }
 
-// After a change of one node, all nodes merge all their groups at the same time, so these merges yield to the tenants.
+// After a change of one node, the members of all its groups merge at the same time, so these merges yield to the
+// tenants.
 Task<> Sweeper::merge_groups(std::vector<MembershipPtr> memberships) {
   std::size_t batch_size = kMergeBatchSize;
   for (std::size_t first = 0; first < memberships.size();) {

@@ -19,11 +19,13 @@ class Sweeper {
   void request_sweep() { sweep_signal_.notify(); }
   void request_collection() { collection_signal_.notify(); }
 
+  // Call after raising a `Membership::required_merge_epoch`.
+  void request_required_merges() { merge_signal_.notify(); }
+
   // Collects garbage before the next sweep if the node has started, was listed as down or has handed over a group. It
   // has then lost releases, or holds shards for which none is sent.
   //
-  // Merges all groups if any node has changed, and one group if its members have. A member that missed a commit and its
-  // notice depends on a substitute without knowing it, and that substitute may now be gone, or be a member too.
+  // Also starts the merges that the change requires.
   void handle_map_change(const MapChanges& changes);
 
  private:

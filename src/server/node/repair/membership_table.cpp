@@ -3,6 +3,15 @@
 #include <bitset>
 
 namespace tierq {
+namespace {
+
+bool has_suspect_holder(const Group& group, const std::vector<bool>& is_suspect) {
+  return std::ranges::any_of(group.disks, [&](DiskId disk) { return is_suspect[disk.node]; }) ||
+         std::ranges::any_of(group.backfills,
+                             [&](const Backfill& backfill) { return is_suspect[backfill.source.node]; });
+}
+
+}  // namespace
 
 MembershipTable::MembershipTable(NodeId self, MapClient& maps, RecordStore& records, DiskArray& disks,
                                  Handlers handlers)
@@ -16,13 +25,35 @@ MembershipTable::MembershipTable(NodeId self, MapClient& maps, RecordStore& reco
 
 void MembershipTable::update_memberships(const MapChanges& changes, const std::vector<std::uint64_t>& store_ids) {
   if (changes.is_replaced || !changes.nodes.empty()) node_change_epoch_ = maps_.get_map().epoch;
-  if (changes.is_replaced || std::ranges::count(changes.nodes, self_) > 0) {
+  const bool affects_all_groups = changes.is_replaced || std::ranges::count(changes.nodes, self_) > 0;
+  if (affects_all_groups) {
     for (GroupId group = 0; group < by_group_.size(); ++group) update_membership(group, store_ids);
-    return;
+  } else {
+    for (const GroupId group : changes.groups) update_membership(group, store_ids);
+    if (changes.nodes.empty()) return;
   }
-  for (const GroupId group : changes.groups) update_membership(group, store_ids);
-  if (changes.nodes.empty()) return;
-  for (const auto& [group, membership] : memberships_) read_group_state(*membership);
+  const std::vector<bool> is_suspect = find_suspect_nodes(changes);
+  for (const auto& [id, membership] : memberships_) {
+    read_group_state(*membership);
+    // The voters of an earlier group epoch may have left or restarted, and then track no substitutes.
+    if (affects_all_groups || !membership->has_tracking_voters || membership->merged_epoch < membership->group_epoch ||
+        has_suspect_holder(maps_.get_map().groups[id], is_suspect)) {
+      membership->required_merge_epoch = node_change_epoch_;
+    }
+  }
+}
+
+std::vector<bool> MembershipTable::find_suspect_nodes(const MapChanges& changes) {
+  const std::vector<NodeInfo>& nodes = maps_.get_map().nodes;
+  std::vector<bool> is_suspect(nodes.size());
+  if (changes.is_replaced) down_nodes_.clear();
+  for (const NodeId id : changes.nodes) {
+    auto previous = down_nodes_.extract(id);
+    if (previous) previous.mapped().up = true;
+    is_suspect[id] = !previous || previous.mapped() != nodes[id];
+    if (!nodes[id].up) down_nodes_.emplace(id, nodes[id]);
+  }
+  return is_suspect;
 }
 
 void MembershipTable::update_membership(GroupId group_id, const std::vector<std::uint64_t>& store_ids) {
@@ -64,11 +95,13 @@ MembershipPtr MembershipTable::make_membership(MembershipInterval membership_int
   const ClusterMap& map = maps_.get_map();
   auto membership = std::make_shared<Membership>(Membership{
       .membership_interval = membership_interval, .slot = static_cast<std::uint8_t>(slot), .disk_index = disk_index});
+  membership->required_merge_epoch = node_change_epoch_;
   // A group starts empty, so its first members are up to date from the start.
   const bool is_initial_member = membership_interval.join_epoch == map.creation_epoch;
   if (is_initial_member && map.nodes[self_].boot_epoch <= map.creation_epoch) {
     membership->state = MemberState::kSynced;
     membership->merged_epoch = map.creation_epoch;
+    membership->has_tracking_voters = true;
   } else if (is_initial_member || records_.has_sync_marker(membership_interval).value_or(false)) {
     membership->state = MemberState::kRestarted;
   } else {
@@ -168,7 +201,7 @@ void MembershipTable::request_merge(GroupId group) {
 
 void MembershipTable::describe_membership(const Membership& membership, NodeReport& report) const {
   const GroupId group = membership.membership_interval.group;
-  if (is_merge_pending(membership)) report.has_pending_merges = true;
+  if (membership.is_merge_pending()) report.has_pending_merges = true;
   if (membership.is_complete()) return;
   report.incomplete_groups.push_back(group);
   if (!membership.is_synced()) report.unsynced_groups.push_back(group);

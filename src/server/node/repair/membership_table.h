@@ -91,6 +91,12 @@ struct Membership {
   // The member knows of every write that was acknowledged before its map had this epoch.
   Epoch merged_epoch = 0;
 
+  // The last change of a node that may have held shards of the group, or of one whose effect on it is unknown.
+  Epoch required_merge_epoch = 0;
+
+  // Every commit that the member misses has a voter with a `SubstituteTracker`.
+  bool has_tracking_voters = false;
+
   // Modeled bytes by key, for the records whose shard the disk lacks. Exhaustive only if `is_inventory_complete`.
   absl::btree_map<Bytes, std::uint64_t> missing;
   std::uint64_t missing_bytes = 0;
@@ -129,6 +135,14 @@ struct Membership {
   TimePoint new_key_retry_time = TimePoint::min();
 
   [[nodiscard]] bool is_synced() const { return state == MemberState::kSynced; }
+
+  [[nodiscard]] bool has_merged() const { return merged_epoch >= std::max(required_merge_epoch, group_epoch); }
+
+  // Whether the member may have missed a commit whose shard is now lost, and counts as whole all the same.
+  [[nodiscard]] bool is_merge_pending() const {
+    return (is_synced() || has_live_source) &&
+           std::max(merged_epoch, membership_interval.join_epoch) < required_merge_epoch;
+  }
 
   // A restarted member is not replaced, a move must not leave a healthy group a vote short, and a group that lacks
   // another member too has no vote to spare.
@@ -216,12 +230,6 @@ class MembershipTable {
     return std::max(node_change_epoch_, membership.group_epoch);
   }
 
-  // Whether `membership` may have missed a commit before the last change of a node, and counts as whole all the same.
-  [[nodiscard]] bool is_merge_pending(const Membership& membership) const {
-    return (membership.is_synced() || membership.has_live_source) &&
-           std::max(membership.merged_epoch, membership.membership_interval.join_epoch) < node_change_epoch_;
-  }
-
   // Adds the state of `membership` to the lists and backlogs of `report`.
   void describe_membership(const Membership& membership, NodeReport& report) const;
 
@@ -252,6 +260,9 @@ class MembershipTable {
   std::vector<std::uint32_t> find_missing_stripes(const Membership& membership, const Bytes& key, const Record& record);
 
  private:
+  // By node: whether `changes` may have cost it shards. Only the return of an otherwise unchanged node cannot have.
+  std::vector<bool> find_suspect_nodes(const MapChanges& changes);
+
   void update_membership(GroupId group_id, const std::vector<std::uint64_t>& store_ids);
   MembershipPtr make_membership(MembershipInterval membership_interval, std::size_t slot, std::uint8_t disk_index);
   void read_group_state(Membership& membership) const;
@@ -262,6 +273,7 @@ class MembershipTable {
   DiskArray& disks_;
   Handlers handlers_;
   Epoch node_change_epoch_ = 0;  // Any change of a node can cost a substitute its shards.
+  absl::btree_map<NodeId, NodeInfo> down_nodes_;
   absl::btree_map<GroupId, MembershipPtr> memberships_;
   absl::btree_set<GroupId> unsynced_groups_;
   std::vector<Membership*> by_group_;

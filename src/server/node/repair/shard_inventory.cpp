@@ -93,7 +93,7 @@ void ShardInventory::check_postponed_keys(Membership& membership) {
     return;
   }
   keys.retry_time = std::min(keys.retry_time, now + kMaxPostponement);
-  if (!membership.is_repair_idle() || membership.merged_epoch < change_epoch) return;
+  if (!membership.is_repair_idle() || !membership.has_merged()) return;
   if (!std::exchange(keys.is_examined, true)) {
     keys.retry_time = std::min(keys.retry_time, now + compute_pause(membership, now));
     membership.failed_pass_count = keys.has_failed_keys ? membership.failed_pass_count + 1 : 0;

@@ -23,8 +23,9 @@ Cost get_expected_cost(const DiskProfile& profile, const IoNotice& notice, const
 
 }  // namespace
 
-RecordService::RecordService(NodeState node, ShardService& shards, const TenantTable& tenants, rpc::Server& server)
-    : node_(node), shards_(shards), tenants_(tenants) {
+RecordService::RecordService(NodeState node, ShardService& shards, SubstituteTracker& substitutes,
+                             const TenantTable& tenants, rpc::Server& server)
+    : node_(node), shards_(shards), substitutes_(substitutes), tenants_(tenants) {
   server.register_handler<ReadRecord>([this](ReadRecord request, auto responder) {
     if (request.fence) return serve_fence(std::move(request), responder);
     if (!request.is_spare) return serve_lookup(std::move(request), responder, {});
@@ -201,6 +202,7 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
   }
 
   if (request.is_last_vote && (*member)->is_merging) (*member)->voted_keys.insert(request.key);
+  substitutes_.record_commit(request.key, request.record);
 
   // A record that is not newer still waits for an empty batch: the newer one may not be durable yet.
   bool is_newer = request.record.get_rank() > latest->get_rank();

@@ -2,6 +2,7 @@
 
 #include "control/client/tenant_table.h"
 #include "net/rpc/server.h"
+#include "server/node/catch_up/substitute_tracker.h"
 #include "server/node/node_state.h"
 #include "server/node/service/lookup_queue.h"
 #include "server/node/service/shard_service.h"
@@ -13,7 +14,8 @@ namespace tierq {
 // A member's side of the record protocol: it votes on reads and commits, and serves listings.
 class RecordService {
  public:
-  RecordService(NodeState node, ShardService& shards, const TenantTable& tenants, rpc::Server& server);
+  RecordService(NodeState node, ShardService& shards, SubstituteTracker& substitutes, const TenantTable& tenants,
+                rpc::Server& server);
 
  private:
   void serve_lookup(ReadRecord request, rpc::Responder<ReadRecord> responder, Duration queue_wait);
@@ -30,6 +32,7 @@ class RecordService {
 
   NodeState node_;
   ShardService& shards_;
+  SubstituteTracker& substitutes_;
   VersionAllocations claims_;
   const TenantTable& tenants_;
   LookupQueue spare_lookups_{node_.runtime};
