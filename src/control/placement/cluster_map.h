@@ -51,6 +51,13 @@ struct DiskInfo {
   std::uint64_t store_id = 0;  // Drawn when the disk is formatted, so a new value means an empty disk.
   bool failed = false;
 
+  wire::Format4Marker format4_marker;
+
+  // A new value means that the disk has lost its shards, but has kept its `store_id` and its records.
+  std::uint32_t replacement_tag = 0;
+
+  bool draining = false;  // An operator asked for its slots to go to other disks.
+
   friend bool operator==(const DiskInfo&, const DiskInfo&) = default;
 };
 
@@ -69,6 +76,8 @@ struct NodeInfo {
 
   // An operator has said that the node will not return from its current outage. Implies `draining`.
   bool is_declared_lost = false;
+
+  std::string zone;  // The failure domain above `rack`. May be empty.
 
   [[nodiscard]] bool is_removed() const { return address.empty() && boot_epoch != 0; }
 

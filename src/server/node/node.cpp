@@ -211,6 +211,7 @@ class StorageNode final : public Node {
     report.prepared_version = replicas_.get_prepared_incarnation().first_version;
     report.prepared_incarnation_id = replicas_.get_prepared_incarnation().id;
     for (const std::uint64_t store_id : metadata_.store_ids) report.disks.push_back({.info = {.store_id = store_id}});
+    report.disks.front().info.replacement_tag = replacement_tag_;
     if (services_) {
       services_->fill_report(report);
     } else if (metadata_.cluster_id == 0 && !is_volume_adopted(storage_)) {
@@ -233,6 +234,7 @@ class StorageNode final : public Node {
   NodeMetadata metadata_;
   NodeInfo stored_node_;  // From the map that the storage held at the start.
   Status volume_status_;
+  std::uint32_t replacement_tag_ = load_replacement_tag(storage_);
   std::vector<LogState> logs_;  // Until the services take them.
   std::uint64_t boot_id_;
   TimePoint start_time_;

@@ -163,6 +163,33 @@ TEST_F(FailureDomainTest, MembersAreSpreadAsRepairAlthoughRebalancingIsPaused) {
   EXPECT_EQ(sum_node_stats(&NodeStats::rebalanced_bytes), 0);
 }
 
+// The targets of the moves hang, so they get no shards.
+TEST_F(FailureDomainTest, AMigrationSourceWhoseOnlyDiskIsReplacedCountsAsMissing) {
+  start_in_racks(10, 3);
+  write_keys(kStripeLayout);
+  for (NodeId node = 1; node < 10; ++node) cluster_->get_node_disk(node).get_directory(0).is_hung = true;
+  expect_ok(change_node(0, NodeAction::kDrain));
+  const auto count_complete_sources = [&] {
+    std::size_t source_count = 0;
+    for (const Group& group : fetch_map().groups)
+      source_count += std::ranges::count_if(group.backfills, &Backfill::is_source_complete);
+    return source_count;
+  };
+  ASSERT_TRUE(wait_until([&] { return count_complete_sources() > 0; }));
+  const std::vector<Group> groups = fetch_map().groups;
+  kill_node(0);
+  cluster_->get_node_disk(0).get_directory(0) = {.files = {{kEmptyDiskMarkerName, {}}}};
+  restart_node(0);
+  run_for(2s);
+  const ClusterMap map = fetch_map();
+  ASSERT_TRUE(map.nodes[0].up);
+  for (GroupId id = 0; id < groups.size(); ++id) {
+    for (const Backfill& backfill : groups[id].backfills)
+      EXPECT_TRUE(map.is_rebuilding(map.groups[id], backfill.slot)) << "group " << id;
+  }
+  EXPECT_THAT(fetch_unprotected_racks(), testing::Not(testing::IsEmpty()));
+}
+
 // The groups have four members in rack 0 after the repair of node 1, and the controllers stop as it returns.
 TEST_F(FailureDomainTest, ASecondCopyOutsideARackIsKeptUntilTheMembersAreSpread) {
   config_.controller.max_moves_per_disk = 1;

@@ -1,7 +1,6 @@
 #include "storage/store/shard_store.h"
 
 #include <absl/strings/escaping.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <map>
@@ -106,7 +105,6 @@ class SimulatedDisk {
 Bytes make_block_data() { return Bytes(3000, 'x'); }  // NOLINT(modernize-return-braced-init-list)
 
 class ShardStoreTest : public testing::Test, public SimulatedDisk {};
-using KnownIssueShardStore = ShardStoreTest;
 
 TEST(LogFormatTest, EncodesAnEntry) {
   const LogEntryHeader header{{"k", {1, 2, 3}, 4, 5}, 7, {compute_crc32c("data")}, 4};
@@ -312,7 +310,7 @@ TEST_F(ShardStoreTest, EarlierCopyOfThePaddedVolumeReportsTheLaterShards) {
   EXPECT_FALSE(is_reported(7));
 }
 
-TEST_F(KnownIssueShardStore, EarlierCopyOfAPaddedSegmentThatIsNotTheLastReportsTheLaterShards) {
+TEST_F(ShardStoreTest, EarlierCopyOfAPaddedSegmentThatIsNotTheLastReportsTheLaterShards) {
   disk.set_config({.minimum_sync_latency = 8ms, .maximum_sync_latency = 8ms});
   for (std::uint64_t number = 0; number < 8; ++number) ASSERT_TRUE(write_shard(number, make_block_data()).ok());
   const SimFile snapshot = get_files().at(make_segment_name(1));
@@ -323,7 +321,22 @@ TEST_F(KnownIssueShardStore, EarlierCopyOfAPaddedSegmentThatIsNotTheLastReportsT
   get_files().at(make_segment_name(1)) = snapshot;
   start();
   ASSERT_FALSE(read_shard(8).ok());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_reported(8)), "is_reported");
+  EXPECT_TRUE(is_reported(8));
+  EXPECT_FALSE(is_reported(7) || is_reported(9));
+}
+
+// The start reads nothing of a full segment, so its size must differ from that of every earlier state.
+TEST_F(ShardStoreTest, AFullSegmentIsLongerThanEachOfItsEarlierCopies) {
+  disk.set_config({.minimum_sync_latency = 8ms, .maximum_sync_latency = 8ms});
+  const Bytes data((512 * kKiB) - 1000, 'x');  // These entries end exactly at `kLogSegmentSize`.
+  std::vector<std::uint64_t> sizes;
+  for (std::uint64_t number = 0; !get_files().contains(make_segment_name(2)); ++number) {
+    ASSERT_TRUE(write_shard(number, data).ok());
+    sizes.push_back(get_files().at(make_segment_name(1)).get_size());
+  }
+  sizes.pop_back();
+  EXPECT_EQ(sizes.back(), kLogSegmentSize + (512 * kKiB));
+  EXPECT_EQ(sizes[sizes.size() - 2], kLogSegmentSize);
 }
 
 // The start finds that the volume lacks shard 1, but the volume's current state then returns.

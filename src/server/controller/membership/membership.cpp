@@ -7,7 +7,7 @@
 namespace tierq {
 namespace {
 
-void restart_membership_intervals(MapEditor& editor, const std::set<DiskId>& emptied_disks) {
+void invalidate_migration_sources(MapEditor& editor, const std::set<DiskId>& emptied_disks) {
   const ClusterMap& map = editor.get_map();
   for (GroupId id = 0; id < map.groups.size(); ++id) {
     const Group& group = map.groups[id];
@@ -19,6 +19,13 @@ void restart_membership_intervals(MapEditor& editor, const std::set<DiskId>& emp
         editor.edit_group(id).backfills[index].is_source_complete = false;
       }
     }
+  }
+}
+
+void restart_membership_intervals(MapEditor& editor, const std::set<DiskId>& emptied_disks) {
+  invalidate_migration_sources(editor, emptied_disks);
+  for (GroupId id = 0; id < editor.get_map().groups.size(); ++id) {
+    const Group& group = editor.get_map().groups[id];
     for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
       if (emptied_disks.contains(group.disks[slot])) editor.assign_slot(id, slot, group.disks[slot]);
     }
@@ -95,7 +102,9 @@ std::vector<DiskInfo> get_reported_disks(const NodeInfo& node, const NodeReport&
   disks.resize(std::max(disks.size(), report.disks.size()));
   for (std::size_t index = 0; index < disks.size(); ++index) {
     disks[index].failed = index >= report.disks.size() || report.disks[index].info.failed;
-    if (!disks[index].failed) disks[index].store_id = report.disks[index].info.store_id;
+    if (disks[index].failed) continue;
+    disks[index].store_id = report.disks[index].info.store_id;
+    disks[index].replacement_tag = report.disks[index].info.replacement_tag;
   }
   return disks;
 }
@@ -109,8 +118,10 @@ std::set<DiskId> update_disks(MapEditor& editor, const ReportTable& reports, std
     std::vector<DiskInfo> disks = get_reported_disks(node, *report);
     if (disks == node.disks) continue;
     for (std::size_t index = 0; index < node.disks.size(); ++index) {
-      if (disks[index].store_id != node.disks[index].store_id)
-        emptied_disks.insert({id, static_cast<std::uint8_t>(index)});
+      const DiskId disk{id, static_cast<std::uint8_t>(index)};
+      if (disks[index].store_id != node.disks[index].store_id) emptied_disks.insert(disk);
+      if (disks[index].replacement_tag != node.disks[index].replacement_tag)
+        invalidate_migration_sources(editor, {disk});
     }
     editor.edit_node(id).disks = std::move(disks);
   }

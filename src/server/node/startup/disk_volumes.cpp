@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/codec.h"
 #include "runtime/completion.h"
 #include "runtime/storage_keys.h"
 #include "storage/store/log/log_recovery.h"
@@ -11,6 +12,8 @@
 
 namespace tierq {
 namespace {
+
+Bytes make_replacement_tag_key() { return make_storage_key(KeySpace::kNodeMetadata, std::string_view("replaced")); }
 
 Status make_refusal(Storage& storage, std::uint8_t disk_index, std::string_view cause) {
   return absl::FailedPreconditionError(
@@ -68,7 +71,7 @@ class VolumeOpener {
   using DiskStep = Task<Status> (VolumeOpener::*)(std::uint8_t disk_index);
 
   // The controllers recognize the node by the store id of its first disk or of a working one. If no other is left, the
-  // first disk keeps its id, and an inventory of all groups finds that its shards are missing.
+  // first disk keeps its id and gets a new tag, and an inventory of all groups finds that its shards are missing.
   void renew_store_ids() {
     bool has_other_id = false;
     for (std::uint8_t index = 1; index < config_.disk_count; ++index)
@@ -76,6 +79,8 @@ class VolumeOpener {
     if (!has_other_id && replaced_disks_.erase(0) > 0) {
       const Bytes prefix = make_storage_key(KeySpace::kInventoryMark);
       batch_.erase_range(prefix, get_prefix_end(prefix));
+      batch_.put(make_replacement_tag_key(),
+                 wire::encode(static_cast<std::uint32_t>(runtime_.get_random().draw_bits() | 1U)));
     }
     for (const std::uint8_t index : replaced_disks_) metadata_.store_ids[index] = runtime_.get_random().draw_bits();
   }
@@ -181,6 +186,11 @@ Task<Result<DiskVolumes>> open_disk_volumes(Runtime& runtime, Storage& storage, 
                                             NodeMetadata& metadata) {
   VolumeOpener opener(runtime, storage, config, metadata);
   co_return co_await opener.open_volumes();
+}
+
+std::uint32_t load_replacement_tag(Storage& storage) {
+  const std::optional<Bytes> encoded = storage.get(make_replacement_tag_key()).value_or(std::nullopt);
+  return wire::decode<std::uint32_t>(encoded.value_or("")).value_or(0);
 }
 
 Status check_volume_cluster(Storage& storage, std::uint8_t disk_index, const LogState& log, std::uint64_t cluster_id) {

@@ -13,7 +13,8 @@
 // The files of a disk's volume; see docs/storage-format.md. A function that takes a `Volume` or a `VolumeFile` blocks.
 namespace tierq {
 
-// A segment takes no more entries once it has this size.
+// A segment takes no more entries once they end above this size. Padding does not, so every earlier copy of such a
+// segment is shorter than it.
 inline constexpr std::uint32_t kLogSegmentSize = 256 * kMiB;
 
 // Above the end of every entry.

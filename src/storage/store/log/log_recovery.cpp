@@ -162,12 +162,13 @@ class LogRecovery {
   }
 
   Task<Status> report_missing_entries() {
-    const std::uint32_t last_file = state_.segment_sizes.empty() ? 0 : state_.segment_sizes.rbegin()->first;
     for (const auto& [segment, end] : ends_) {
       const auto size = state_.segment_sizes.find(segment);
       const bool is_short = size == state_.segment_sizes.end() || size->second < end;
       if (!is_short && !may_list_freed_entries_) {
-        const Status status = segment == last_file ? co_await check_last_entry(segment, end) : absl::OkStatus();
+        // An earlier copy of any other segment can have the same size, because of its padding or a shared block.
+        if (end > kLogSegmentSize && size->second == round_up_to_block(end)) continue;
+        const Status status = co_await check_last_entry(segment, end);
         if (status.ok()) continue;
         if (absl::IsDeadlineExceeded(status)) co_return status;
       }

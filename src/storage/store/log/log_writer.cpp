@@ -80,12 +80,13 @@ std::uint32_t LogWriter::choose_padding_size(std::uint32_t batch_size) const {
       slow_write_count_ < kMinSlowWriteCount) {
     return 0;
   }
-  return std::clamp(kPaddedBatchCount * batch_size, kMinPaddingSize, kMaxPaddingSize);
+  return std::min(std::clamp(kPaddedBatchCount * batch_size, kMinPaddingSize, kMaxPaddingSize),
+                  kLogSegmentSize - end_ - batch_size);
 }
 
 void LogWriter::start_write() {
   if (is_writing_ || waiting_.empty()) return;
-  if (std::exchange(needs_new_segment_, false) || end_ >= kLogSegmentSize) {
+  if (std::exchange(needs_new_segment_, false) || end_ > kLogSegmentSize) {
     if (std::exchange(is_open_, true)) on_sealed_(segment_, end_);
     ++segment_;
     end_ = file_size_ = 0;
