@@ -6,6 +6,7 @@
 #include "cli/commands/activity_table.h"
 #include "cli/commands/admin_command.h"
 #include "cli/commands/tenant_apply.h"
+#include "cli/commands/tenant_key_command.h"
 #include "cli/commands/tenant_output.h"
 #include "cli/commands/tenant_report.h"
 #include "cli/config/policy_values.h"
@@ -76,6 +77,8 @@ Task<Status> change_tenant(AdminClient& admin, bool json, TenantAction action, T
   }
   if (options.burst && !tenants->front().policy.limit)
     fmt::print(stderr, "tierq: --burst has no effect until the tenant has a limit\n");
+  if (const std::size_t count = tenants->front().added_keys.size(); action == TenantAction::kRotateKeys && count > 0)
+    fmt::print(stderr, "tierq: the tenant's {} added keys stay valid; see `tierq tenant key list`\n", count);
   if (action != TenantAction::kRemove) {
     TenantTerms& terms = (*all_terms)[tenants->front().id];
     update_terms(terms, *change);
@@ -182,7 +185,9 @@ void add_tenant_commands(CLI::App& program) {
       list, [options](AdminClient& admin, bool json) { return list_tenants(admin, json, options->show_secret); });
   add_apply_command(group, options);
   add_report_command(group);
-  add_named_command("rotate-keys", "Revoke both keys and print new ones", bind_change(TenantAction::kRotateKeys));
+  add_key_commands(group);
+  add_named_command("rotate-keys", "Revoke the primary key and print a new one",
+                    bind_change(TenantAction::kRotateKeys));
   add_named_command("remove", "Remove a tenant that has no objects", bind_change(TenantAction::kRemove))
       .add_flag("--delete-objects", options->deletes_objects, "Also if it has objects, which are deleted for good");
 }

@@ -12,20 +12,27 @@ constexpr double kMinWeight = 1e-6;
 constexpr double kMaxWeight = 1e6;
 constexpr Duration kMaxBurst = 1h;
 
-}  // namespace
+// Those of S3.
+constexpr std::size_t kMinBucketLength = 3;
+constexpr std::size_t kMaxBucketLength = 63;
+constexpr std::size_t kMaxPrefixSize = 1024;
 
-Status validate_tenant_name(std::string_view name) {
+Status validate_name(std::string_view kind, std::string_view name, std::size_t max_length) {
   const auto is_allowed = [](char character) {
     return absl::ascii_isalnum(character) || character == '-' || character == '_' || character == '.';
   };
-  if (!name.empty() && name.size() <= kMaxTenantNameLength && absl::ascii_isalnum(name.front()) &&
+  if (!name.empty() && name.size() <= max_length && absl::ascii_isalnum(name.front()) &&
       std::ranges::all_of(name, is_allowed)) {
     return absl::OkStatus();
   }
-  return absl::InvalidArgumentError(fmt::format(
-      "tenant name {:?} must have 1 to {} letters, digits, '-', '_' or '.', and start with a letter or digit",
-      name.substr(0, kMaxTenantNameLength), kMaxTenantNameLength));
+  return absl::InvalidArgumentError(
+      fmt::format("{} name {:?} must have 1 to {} letters, digits, '-', '_' or '.', and start with a letter or digit",
+                  kind, name.substr(0, max_length), max_length));
 }
+
+}  // namespace
+
+Status validate_tenant_name(std::string_view name) { return validate_name("tenant", name, kMaxTenantNameLength); }
 
 // The comparisons are false for NaN.
 std::optional<std::string> find_policy_error(const TenantPolicy& policy) {
@@ -56,6 +63,56 @@ std::optional<std::string> find_policy_error(const TenantPolicy& policy) {
         to_seconds(policy.burst), policy.reservation, *policy.limit);
   }
   return std::nullopt;
+}
+
+std::optional<std::string> find_class_error(const TenantPolicy& policy) {
+  if (policy.classes.size() > kMaxClassCount)
+    return fmt::format("{} classes exceed the limit of {}", policy.classes.size(), kMaxClassCount);
+  double total_reservation = 0;
+  for (const TrafficClass& definition : policy.classes) {
+    if (const Status status = validate_name("class", definition.name, kMaxClassNameLength); !status.ok())
+      return std::string(get_message(status));
+    for (const ClassRate& rate : {definition.reservation, definition.limit.value_or(ClassRate{})}) {
+      if (rate.is_fraction && rate.value != 0 && policy.reservation == 0 && !policy.limit)
+        return fmt::format("class {:?}: a percentage needs a tenant with a reservation or a limit", definition.name);
+    }
+    const TenantPolicy rates = policy.resolve_class(definition);
+    if (const std::optional<std::string> error = find_policy_error(rates))
+      return fmt::format("class {:?}: {}", definition.name, *error);
+    total_reservation += rates.reservation;
+  }
+  const double bound = policy.reservation > 0 ? policy.reservation : policy.limit.value_or(kMaxRate);
+  if (total_reservation <= bound * kRoundingTolerance) return std::nullopt;
+  return fmt::format("the classes reserve {:.8g} I/O units/s, above the tenant's {} of {:.8g}", total_reservation,
+                     policy.reservation > 0 ? "reservation" : "limit", bound);
+}
+
+std::optional<std::string> find_scope_error(const KeyScope& scope, const TenantPolicy& policy, WallTime now) {
+  const std::string_view bucket = scope.bucket;
+  if (!bucket.empty() && (bucket.size() < kMinBucketLength || bucket.size() > kMaxBucketLength ||
+                          bucket.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789.-") != std::string::npos)) {
+    return fmt::format("bucket {:?} must have {} to {} lower-case letters, digits, '.' or '-'",
+                       bucket.substr(0, kMaxBucketLength + 1), kMinBucketLength, kMaxBucketLength);
+  }
+  if (scope.prefix.size() > kMaxPrefixSize)
+    return fmt::format("a prefix of {} bytes exceeds the limit of {}", scope.prefix.size(), kMaxPrefixSize);
+  if (!scope.prefix.empty() && bucket.empty()) return "a prefix needs a bucket";
+  if (scope.is_expired(now)) return "the key's expiry time has passed";
+  if (!policy.find_class_index(scope.class_name)) {
+    return fmt::format("class {:?} does not exist; define it with `tierq tenant class set`",
+                       scope.class_name.substr(0, kMaxClassNameLength + 1));
+  }
+  return std::nullopt;
+}
+
+std::string make_access_key(TenantId tenant, std::uint64_t nonce) {
+  return fmt::format("TQ{:010X}{:08X}", nonce % (std::uint64_t{1} << 40U), tenant);
+}
+
+void update_class(TrafficClass& traffic_class, const ClassChange& change) {
+  traffic_class.reservation = change.reservation.value_or(traffic_class.reservation);
+  traffic_class.weight = change.weight.value_or(traffic_class.weight);
+  if (change.limit || change.remove_limit) traffic_class.limit = change.limit;
 }
 
 void update_policy(TenantPolicy& policy, const TenantChange& change) {

@@ -10,6 +10,7 @@ void TenantTable::apply_delta(const TenantDelta& delta) {
     erase_tenant(tenant.id);
     const Tenant* stored = &(tenants_[tenant.id] = tenant);
     ids_[tenant.id] = names_[tenant.name] = access_keys_[tenant.access_key] = stored;
+    for (const AddedKey& key : tenant.added_keys) access_keys_[key.access_key] = stored;
   }
   for (const TenantId id : delta.removed) {
     if (ids_.contains(id)) fenced_ids_.insert(id);
@@ -39,6 +40,7 @@ void TenantTable::erase_tenant(TenantId id) {
   fenced_ids_.erase(id);
   names_.erase(entry.mapped().name);
   access_keys_.erase(entry.mapped().access_key);
+  for (const AddedKey& key : entry.mapped().added_keys) access_keys_.erase(key.access_key);
 }
 
 }  // namespace tierq

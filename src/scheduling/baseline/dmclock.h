@@ -87,7 +87,9 @@ class DmClockAdmission final : public OpenAdmission {
   void remove_tenant(TenantId tenant) override { trackers_.erase(tenant); }
   Task<Result<std::unique_ptr<Ticket>>> admit_request(AdmissionRequest request) override;
   [[nodiscard]] std::size_t get_queued_count() const override { return queued_count_; }
-  [[nodiscard]] bool can_correct_price(TenantId /*tenant*/) const override { return gateway_count_.has_value(); }
+  [[nodiscard]] bool can_correct_price(TenantId /*tenant*/, ClassIndex /*traffic_class*/) const override {
+    return gateway_count_.has_value();
+  }
 
  private:
   class DmClockTicket;

@@ -54,7 +54,7 @@ class OpenAdmission : public Admission {
 
   void set_tenant(TenantId /*tenant*/, const TenantPolicy& /*policy*/) override {}
   void remove_tenant(TenantId /*tenant*/) override {}
-  Status check_queue_space(TenantId /*tenant*/) override { return absl::OkStatus(); }
+  Status check_queue_space(TenantId /*tenant*/, ClassIndex /*traffic_class*/) override { return absl::OkStatus(); }
   Task<Result<std::unique_ptr<Ticket>>> admit_request(AdmissionRequest request) override {
     co_return std::make_unique<OpenTicket>(request.tenant);
   }

@@ -8,6 +8,7 @@
 #include "control/placement/cluster_map.h"
 #include "control/placement/tenant.h"
 #include "scheduling/policy/continuation_delay.h"
+#include "scheduling/policy/request_wait.h"
 #include "tierq/qos/request.h"
 
 namespace tierq {
@@ -86,6 +87,9 @@ struct AdmissionRequest {
   // See `qos::Operation`.
   bool is_requeued = false;
   bool is_overtaking = false;
+
+  ClassIndex traffic_class = 0;
+  RequestWait* wait = nullptr;  // If not null, it outlives the ticket, and gets the waits of both.
 };
 
 // Decides at one gateway when a tenant's request may go to the disks. It outlives its tickets.
@@ -100,21 +104,26 @@ class Admission {
   // Names the version of the tenant table that those calls come from.
   virtual void set_policy_version(std::uint64_t /*version*/) {}
 
-  // Returns a busy status if `admit_request` would refuse any request of `tenant` now. It spares a read the record
+  // Returns a busy status if `admit_request` would refuse any request of the class now. It spares a read the record
   // lookup that determines its price.
-  virtual Status check_queue_space(TenantId tenant) = 0;
+  virtual Status check_queue_space(TenantId tenant, ClassIndex traffic_class) = 0;
 
   // The same, with a larger allowance, for a request that is about to be admitted as a continuation.
-  virtual Status check_transfer_space(TenantId /*tenant*/) { return absl::OkStatus(); }
+  virtual Status check_transfer_space(TenantId /*tenant*/, ClassIndex /*traffic_class*/) { return absl::OkStatus(); }
 
-  [[nodiscard]] virtual ContinuationDelay estimate_continuation_delay(TenantId /*tenant*/) const { return {}; }
+  [[nodiscard]] virtual ContinuationDelay estimate_continuation_delay(TenantId /*tenant*/,
+                                                                      ClassIndex /*traffic_class*/) const {
+    return {};
+  }
 
   // Whether the next request of `tenant` is likely to have `qos::Feedback::has_priority`.
   [[nodiscard]] virtual bool expects_priority(TenantId /*tenant*/) const { return false; }
 
   // Whether requests of `tenant` may have `is_price_estimated`. If not, a read looks up its record before it is
   // admitted.
-  [[nodiscard]] virtual bool can_correct_price(TenantId /*tenant*/) const { return false; }
+  [[nodiscard]] virtual bool can_correct_price(TenantId /*tenant*/, ClassIndex /*traffic_class*/) const {
+    return false;
+  }
 
   // Waits until the request is admitted, or fails with a busy status by its deadline. Cancelling the task withdraws
   // the request.

@@ -226,7 +226,7 @@ bool TierqAdmission::expects_priority(TenantId tenant) const {
 }
 
 // Wrong estimates would release far more than a low rate allows. That fills a limit, and then the reservation suffers.
-bool TierqAdmission::can_correct_price(TenantId tenant) const {
+bool TierqAdmission::can_correct_price(TenantId tenant, ClassIndex /*traffic_class*/) const {
   const auto entry = tenants_.find(tenant);
   if (entry == tenants_.end() || entry->second.rates.reservation == qos::Rate{}) return true;
   const qos::SequencerClient::FlowStatus& flow = get_client(tenant).get_flow_status(tenant);
@@ -271,7 +271,7 @@ bool TierqAdmission::may_queue_first_request(const qos::TenantRates& rates) cons
 
 // A tenant may queue a multiple of the free space, mostly by its reservation, so the longest queues are refused first.
 // It may always queue a small part of the bound by its reservation.
-Status TierqAdmission::check_queue_space(TenantId tenant) {
+Status TierqAdmission::check_queue_space(TenantId tenant, ClassIndex /*traffic_class*/) {
   const auto entry = tenants_.find(tenant);
   if (entry == tenants_.end()) return make_unknown_tenant_status(tenant);
   const qos::SequencerClient::FlowStatus& flow = get_client(tenant).get_flow_status(tenant);
@@ -302,14 +302,14 @@ Status TierqAdmission::check_queue_space(TenantId tenant) {
 }
 
 // Its queue may be as long as the free space, so it leaves half of the bound to the others.
-Status TierqAdmission::check_transfer_space(TenantId tenant) {
+Status TierqAdmission::check_transfer_space(TenantId tenant, ClassIndex traffic_class) {
   const bool has_space =
       tenants_.contains(tenant) &&
       get_client(tenant).get_flow_status(tenant).queued_count + get_queued_count() < get_queue_bound();
-  return has_space ? absl::OkStatus() : check_queue_space(tenant);
+  return has_space ? absl::OkStatus() : check_queue_space(tenant, traffic_class);
 }
 
-ContinuationDelay TierqAdmission::estimate_continuation_delay(TenantId tenant) const {
+ContinuationDelay TierqAdmission::estimate_continuation_delay(TenantId tenant, ClassIndex /*traffic_class*/) const {
   const auto entry = tenants_.find(tenant);
   if (entry == tenants_.end()) return {};
   const qos::SequencerClient::FlowStatus& flow = get_client(tenant).get_flow_status(tenant);
@@ -336,7 +336,7 @@ TimePoint TierqAdmission::get_refusal_time(const AdmissionRequest& request) cons
 Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionRequest request) {
   const TenantId tenant = request.tenant;
   if (!request.is_continuation || !tenants_.contains(tenant)) {
-    if (Status status = check_queue_space(tenant); !status.ok()) co_return status;
+    if (Status status = check_queue_space(tenant, request.traffic_class); !status.ok()) co_return status;
   }
   const TimePoint refusal_time = get_refusal_time(request);
   auto ticket = std::make_unique<StripeTicket>(

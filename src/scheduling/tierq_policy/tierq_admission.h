@@ -20,11 +20,11 @@ class TierqAdmission final : public Admission {
   void set_tenant(TenantId tenant, const TenantPolicy& policy) override;
   void remove_tenant(TenantId tenant) override;
   void set_policy_version(std::uint64_t version) override;
-  Status check_queue_space(TenantId tenant) override;
-  Status check_transfer_space(TenantId tenant) override;
-  [[nodiscard]] ContinuationDelay estimate_continuation_delay(TenantId tenant) const override;
+  Status check_queue_space(TenantId tenant, ClassIndex traffic_class) override;
+  Status check_transfer_space(TenantId tenant, ClassIndex traffic_class) override;
+  [[nodiscard]] ContinuationDelay estimate_continuation_delay(TenantId tenant, ClassIndex traffic_class) const override;
   [[nodiscard]] bool expects_priority(TenantId tenant) const override;
-  [[nodiscard]] bool can_correct_price(TenantId tenant) const override;
+  [[nodiscard]] bool can_correct_price(TenantId tenant, ClassIndex traffic_class) const override;
   Task<Result<std::unique_ptr<Ticket>>> admit_request(AdmissionRequest request) override;
   [[nodiscard]] std::size_t get_queued_count() const override;
   [[nodiscard]] std::size_t get_free_queue_count() const override {

@@ -25,7 +25,8 @@ class ObjectGateway final : public Gateway {
         cache_(config) {
     server_.add_secret(config.access.alternate_secret, rpc::Access::kCluster);
     server_.set_tenant_key_finder([this](std::string_view access_key) -> Result<const std::string*> {
-      if (const Tenant* tenant = tenants_.find_by_access_key(access_key)) return &tenant->secret_key;
+      if (const Tenant* tenant = tenants_.find_by_access_key(access_key))
+        return &tenant->get_key(access_key).secret_key;
       if (!tenants_.is_loaded()) return absl::UnavailableError("the gateway has not loaded the tenants yet");
       if (Status status = objects_.check_keys_current(); !status.ok()) return status;
       return nullptr;

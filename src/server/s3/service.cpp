@@ -2,6 +2,7 @@
 
 #include <fmt/compile.h>
 
+#include "server/s3/auth/authorizer.h"
 #include "server/s3/router.h"
 
 namespace tierq::s3 {
@@ -9,6 +10,9 @@ namespace {
 
 // Of the handler's work outside the store, or of a refusal.
 constexpr Duration kArrivalCpuCost = 20us;
+
+// A shorter wait is as likely to be the round trip to a sequencer as a delay.
+constexpr Duration kMinReportedWait = 5ms;
 
 Response make_error_response(const Status& status, std::string_view request_id) {
   const ErrorDescription error = describe_error(status);
@@ -50,23 +54,24 @@ std::string_view Service::get_eviction_response() const {
 Task<> Service::handle_exchange(http::Exchange& exchange) {
   const std::string request_id = fmt::format(FMT_COMPILE("{:016X}"), runtime_.get_random().draw_bits());
   ResponseHeartbeat heartbeat(runtime_, exchange, request_id);
-  const Status status = co_await run_operation(exchange, heartbeat, request_id);
+  RequestWait wait;
+  const Status status = co_await run_operation(exchange, heartbeat, wait, request_id);
   if (status.ok()) co_return objects_.record_outcome(RequestOutcome::kOk);
   if (absl::IsCancelled(status) && !check_client_connected(exchange.get_cancellation()).ok()) co_return;
   Response response = make_error_response(status, request_id);
   objects_.record_outcome(classify_error(status, response.head.status));
   if (response.head.status == 500)
     runtime_.get_logger().error("S3 request {} failed: {}", request_id, status.ToString());
-  (co_await send_response(exchange, heartbeat, std::move(response), request_id)).IgnoreError();
+  (co_await send_response(exchange, heartbeat, std::move(response), wait, request_id)).IgnoreError();
 }
 
-Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat& heartbeat,
+Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat& heartbeat, RequestWait& wait,
                                     std::string_view request_id) {
   const Result<Request> request = Request::parse(exchange.get_request(), domains_);
   if (!request.ok()) co_return request.status();
   Result<Identity> identity = authenticator_.authenticate_request(*request, runtime_.get_wall_time());
   if (!identity.ok()) co_return identity.status();
-  const std::optional<UnconfirmedKeys> unconfirmed_keys = objects_.get_unconfirmed_keys(identity->tenant);
+  const std::optional<UnconfirmedKeys> unconfirmed_keys = objects_.get_unconfirmed_keys(identity->secret_key);
   // The exchange may miss a pause during which the request's body went on arriving.
   const Result<RequestOptions> options = parse_request_options(
       *request, std::min(exchange.get_arrival_time(), runtime_.now() - objects_.get_recent_pause()));
@@ -74,10 +79,10 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
   // Until its turn, the request holds nothing of its tenant's shares. It keeps half of its time for the rest.
   const TimePoint now = runtime_.now();
   const Duration timeout = std::min(options->deadline, now + kAdmissionTimeout) - now;
-  if (!co_await objects_.get_resources().cpu.wait_for_turn(
-          {.tenant = identity->tenant, .cost = kArrivalCpuCost, .deadline = now + (timeout / 2), .is_arrival = true})) {
-    co_return make_shortage_status(Resource::kCpu);
-  }
+  const bool has_turn = co_await objects_.get_resources().cpu.wait_for_turn(
+      {.tenant = identity->tenant, .cost = kArrivalCpuCost, .deadline = now + (timeout / 2), .is_arrival = true});
+  wait.record_wait(WaitCause::kCpu, now, runtime_.now());
+  if (!has_turn) co_return make_shortage_status(Resource::kCpu);
   if (Status status = exchange.set_tenant(identity->tenant); !status.ok()) co_return status;
   const Result<OperationHandler*> handler = route_request(*request);
   if (!handler.ok()) co_return handler.status();
@@ -86,7 +91,10 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
   Operation operation{exchange,  heartbeat,  *request,
                       *identity, digests_,   md5_batcher_,
                       buckets_,  collector_, TenantStore(runtime_, objects_, identity->tenant)};
+  if (Status status = authorize_operation(operation, *handler); !status.ok()) co_return status;
   operation.store.set_options(*options);
+  operation.store.set_traffic_class(identity->traffic_class);
+  operation.store.set_wait(&wait);
   operation.store.set_unconfirmed_keys(unconfirmed_keys);
   operation.store.set_reply_hold(&reply_hold);
   operation.store.set_buckets(&buckets_);
@@ -98,11 +106,11 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
   if (!response.ok()) co_return response.status();
   reply_hold.release_charge();
   add_stripe_ages(response->head, operation.store.get_stripe_times(), runtime_.now());
-  co_return co_await send_response(exchange, heartbeat, std::move(*response), request_id);
+  co_return co_await send_response(exchange, heartbeat, std::move(*response), wait, request_id);
 }
 
 Task<Status> Service::send_response(http::Exchange& exchange, ResponseHeartbeat& heartbeat, Response response,
-                                    std::string_view request_id) {
+                                    const RequestWait& wait, std::string_view request_id) {
   if (heartbeat.has_sent_head()) {
     co_await heartbeat.finish_response(response.body);
     co_return absl::OkStatus();
@@ -112,6 +120,10 @@ Task<Status> Service::send_response(http::Exchange& exchange, ResponseHeartbeat&
   if (response.stream) data = co_await response.stream->read_some();
   if (!data.ok()) co_return data.status();
   response.head.add_field("x-amz-request-id", request_id);
+  if (wait.get_total() >= kMinReportedWait) {
+    response.head.add_field("x-tierq-wait-ms", std::to_string(wait.get_total() / 1ms));
+    response.head.add_field("x-tierq-wait-cause", wait.get_main_cause());
+  }
   const std::uint64_t content_length = response.content_length.value_or(data->size());
   Status sent = co_await exchange.send_head(std::move(response.head), content_length, *data);
 

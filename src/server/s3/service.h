@@ -32,9 +32,10 @@ class Service final : public http::Handler {
 
  private:
   // Returns an error only if nothing but the heartbeat has been sent.
-  Task<Status> run_operation(http::Exchange& exchange, ResponseHeartbeat& heartbeat, std::string_view request_id);
-  Task<Status> send_response(http::Exchange& exchange, ResponseHeartbeat& heartbeat, Response response,
+  Task<Status> run_operation(http::Exchange& exchange, ResponseHeartbeat& heartbeat, RequestWait& wait,
                              std::string_view request_id);
+  Task<Status> send_response(http::Exchange& exchange, ResponseHeartbeat& heartbeat, Response response,
+                             const RequestWait& wait, std::string_view request_id);
 
   Runtime& runtime_;
   ObjectService& objects_;

@@ -38,7 +38,9 @@ Task<T> TenantStore::run_operation(Operation operation, bool priced_on_success) 
                          .cancellation = cancellation_,
                          // The later stripes of a read are sent as they arrive.
                          .reply_hold = charged_ && !priced_on_success ? nullptr : reply_hold_,
-                         .unconfirmed_keys = unconfirmed_keys_};
+                         .unconfirmed_keys = unconfirmed_keys_,
+                         .traffic_class = traffic_class_,
+                         .wait = wait_};
   if (reply_hold_ != nullptr && priced_on_success) reply_hold_->release_charge();
   const TimePoint start_time = runtime_.now();
   while (true) {
@@ -59,7 +61,7 @@ Task<T> TenantStore::run_operation(Operation operation, bool priced_on_success) 
 
 TimePoint TenantStore::make_deadline() const {
   Duration timeout = kAdmissionTimeout;
-  const ContinuationDelay delay = objects_.estimate_continuation_delay(tenant_);
+  const ContinuationDelay delay = objects_.estimate_continuation_delay(tenant_, traffic_class_);
   if (charged_ || must_wait_) timeout = kStoreTimeout + delay.max;
   // A request that can still be refused gets its reply before the client gives up.
   if (!charged_) timeout = has_short_queue(delay) ? kClientReadTimeout : std::min(timeout, kClientReadTimeout);
@@ -67,7 +69,7 @@ TimePoint TenantStore::make_deadline() const {
 }
 
 Status TenantStore::check_transfer_backlog() const {
-  const ContinuationDelay delay = objects_.estimate_continuation_delay(tenant_);
+  const ContinuationDelay delay = objects_.estimate_continuation_delay(tenant_, traffic_class_);
   if (charged_ || must_wait_ || options_.preload ||
       delay.min < (has_short_queue(delay) ? kStoreTimeout : kAdmissionTimeout))
     return absl::OkStatus();
@@ -101,8 +103,10 @@ bool TenantStore::try_extend_buffer(std::uint64_t size) {
 Task<Status> TenantStore::reserve_buffer(std::uint64_t data_size) {
   if (reply_hold_ != nullptr) reply_hold_->release_charge();
   if (try_reserve_buffer(data_size)) co_return absl::OkStatus();
+  const TimePoint start_time = runtime_.now();
   Result<TenantBudget::Grant> grant =
       co_await objects_.get_resources().buffers.acquire_grant(tenant_, get_buffer_size(data_size), make_deadline());
+  if (wait_ != nullptr) wait_->record_wait(WaitCause::kMemory, start_time, runtime_.now());
   if (!grant.ok()) co_return charged_ ? convert_busy_to_unavailable(grant.status()) : grant.status();
   buffer_ = std::move(*grant);
   co_return absl::OkStatus();
@@ -136,6 +140,7 @@ Task<Result<std::unique_ptr<ObjectReader>>> TenantStore::open_part(Bytes key, bo
 TenantStore TenantStore::make_check_store() const {
   TenantStore store(runtime_, objects_, tenant_);
   store.set_options(options_);
+  store.set_traffic_class(traffic_class_);
   store.set_cancellation(cancellation_);
   store.set_must_wait();
   store.is_charge_exempt_ = true;
@@ -261,7 +266,7 @@ Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::write_content(Bytes key
   // The object service names the error.
   if (!layout.is_valid()) co_return co_await create_object(std::move(key), layout, expected_version);
   if (!charged_ && !must_wait_ && !options_.preload) {
-    if (Status status = objects_.check_queue_space(tenant_); !status.ok()) co_return status;
+    if (Status status = objects_.check_queue_space(tenant_, traffic_class_); !status.ok()) co_return status;
   }
   if (Status status = size > kStripeSize ? check_transfer_backlog() : absl::OkStatus(); !status.ok()) co_return status;
   if (Status status = co_await reserve_buffer(std::min(size, kStripeSize)); !status.ok()) co_return status;

@@ -53,6 +53,11 @@ class TenantStore {
   void set_options(const RequestOptions& options) { options_ = options; }
   void set_unconfirmed_keys(std::optional<UnconfirmedKeys> keys) { unconfirmed_keys_ = keys; }
 
+  void set_traffic_class(ClassIndex traffic_class) { traffic_class_ = traffic_class; }
+
+  // `wait` outlives this object and its readers and writers.
+  void set_wait(RequestWait* wait) { wait_ = wait; }
+
   [[nodiscard]] bool has_client_deadline() const { return options_.deadline != kNever; }
 
   // Of an operation that starts now.
@@ -100,7 +105,7 @@ class TenantStore {
 
   // Whether concurrent operations would only lengthen the tenant's queue.
   [[nodiscard]] bool has_long_queue() const {
-    return objects_.estimate_continuation_delay(tenant_).queued_count >= kMaxShortQueueLength;
+    return objects_.estimate_continuation_delay(tenant_, traffic_class_).queued_count >= kMaxShortQueueLength;
   }
 
   // For work of the protocol itself, which no admission covers.
@@ -110,7 +115,7 @@ class TenantStore {
 
   // That of the latest operation, or the delay that the tenant's limit imposes on the next.
   [[nodiscard]] Duration get_latency() const {
-    return std::max(latency_, objects_.estimate_continuation_delay(tenant_).min);
+    return std::max(latency_, objects_.estimate_continuation_delay(tenant_, traffic_class_).min);
   }
 
   // When each stripe of an upload with a modeled size was written.
@@ -192,6 +197,8 @@ class TenantStore {
   Runtime& runtime_;
   ObjectService& objects_;
   TenantId tenant_;
+  ClassIndex traffic_class_ = 0;
+  RequestWait* wait_ = nullptr;
   RequestOptions options_;
   std::optional<UnconfirmedKeys> unconfirmed_keys_;
   std::vector<StripeTime> stripe_times_;

@@ -12,7 +12,7 @@ using history::Outcome;
 using history::Role;
 
 // The burst allowance is 1,000 units, so a window allows 11,000.
-constexpr TenantPolicy kPolicy{.limit = 1000};
+const TenantPolicy kPolicy{.limit = 1000};
 
 TEST(LimitTest, AllowsExactlyOneBurst) {
   RecordBuilder builder;

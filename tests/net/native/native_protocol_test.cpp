@@ -82,6 +82,34 @@ TEST_F(NativeProtocolTest, SeparatesTenants) {
   EXPECT_TRUE(absl::IsNotFound(get_object().status()));
 }
 
+TEST_F(NativeProtocolTest, EnforcesTheScopeOfAKey) {
+  const Bytes data(2 * kStripeSize, 'x');
+  ASSERT_EQ(put_object(data), absl::OkStatus());
+  std::uint64_t nonce = 0;
+  const auto use_key = [&](const KeyScope& scope) {
+    const TenantChange change{
+        .action = TenantAction::kAddKey, .name = "first", .key_scope = scope, .key_nonce = ++nonce};
+    const AddedKey key = run_task(cluster_.get_admin().change_tenants({change})).value().front().added_keys.back();
+    credentials_ = {key.access_key, key.secret_key};
+    cluster_.get_simulator().run_for(100ms);
+  };
+  using enum absl::StatusCode;
+  const auto expect_codes = [&](absl::StatusCode read_code, absl::StatusCode write_code) {
+    EXPECT_EQ(get_object().status().code(), read_code);
+    EXPECT_EQ(run_task(client_.list_keys(make_request())).status().code(), read_code);
+    EXPECT_EQ(run_task(client_.delete_object(make_request())).code(), write_code);
+    EXPECT_EQ(put_object(data).code(), write_code);
+  };
+  use_key({.is_read_only = true});
+  expect_codes(kOk, kPermissionDenied);
+  use_key({.bucket = "bucket"});
+  expect_codes(kPermissionDenied, kPermissionDenied);
+  use_key({.expiry_time = process_.get_wall_time().time_since_epoch() + 5s});
+  expect_codes(kOk, kOk);
+  cluster_.get_simulator().run_for(5s);
+  expect_codes(kUnauthenticated, kUnauthenticated);
+}
+
 TEST_F(NativeProtocolTest, RefusesScaledObjectsAndPreloadingOutsideTestMode) {
   EXPECT_TRUE(absl::IsPermissionDenied(put_object("data", make_request(), {.size = 4, .modeled_size = kMiB})));
   ObjectRequest request = make_request();

@@ -251,7 +251,7 @@ class AdmissionQueueTest : public testing::Test {
   }
 
   void fill_queue(TenantId tenant) {
-    for (int count = 0; count < 10'000 && get_admission().check_queue_space(tenant).ok(); ++count) {
+    for (int count = 0; count < 10'000 && get_admission().check_queue_space(tenant, 0).ok(); ++count) {
       tasks.spawn(send_request(tenant));
     }
   }
@@ -282,10 +282,10 @@ TEST_F(AdmissionQueueTest, AReplyThatTheLimitFailsIsRefunded) {
 
 TEST_F(AdmissionQueueTest, RefusesTheLongestQueueFirst) {
   fill_queue(kFirst);
-  EXPECT_FALSE(get_admission().check_queue_space(kFirst).ok());
+  EXPECT_FALSE(get_admission().check_queue_space(kFirst, 0).ok());
   EXPECT_LT(get_admission().get_queued_count(), 1024);
   for (int count = 0; count < 10; ++count) tasks.spawn(send_request(kSecond));
-  EXPECT_TRUE(get_admission().check_queue_space(kSecond).ok());
+  EXPECT_TRUE(get_admission().check_queue_space(kSecond, 0).ok());
 }
 
 TEST_F(AdmissionQueueTest, RemovingATenantAnswersItsQueuedRequests) {

@@ -33,7 +33,7 @@ class MemoryObjectService final : public ObjectService {
   Task<Status> delete_object(RequestContext context, Bytes key) override;
   Task<Result<ListPage>> list_objects(RequestContext context, ListRange range, std::uint32_t max_count) override;
 
-  Status check_queue_space(TenantId /*tenant*/) override { return queue_status; }
+  Status check_queue_space(TenantId /*tenant*/, ClassIndex /*traffic_class*/) override { return queue_status; }
   ResourceScheduler& get_resources() override { return resources_; }
   [[nodiscard]] WriteEpochs get_write_epochs() const override;
   [[nodiscard]] bool is_listing_available() const override { return has_all_quorums; }

@@ -105,7 +105,10 @@ void ServiceFixture::restart_gateway(std::size_t gateway) {
   gateways_.at(gateway) = std::make_unique<Service>(
       runtime, store,
       [this](std::string_view access_key) {
-        const auto tenant = std::ranges::find(tenants_, access_key, &Tenant::access_key);
+        const auto tenant = std::ranges::find_if(tenants_, [&](const Tenant& candidate) {
+          return candidate.access_key == access_key ||
+                 std::ranges::count(candidate.added_keys, access_key, &AddedKey::access_key) > 0;
+        });
         return tenant == tenants_.end() ? nullptr : &*tenant;
       },
       ServiceOptions{.domains = {"s3.example.com", "s3.amazonaws.com"},

@@ -74,6 +74,11 @@ class ServiceFixture {
   MemoryObjectService store{runtime};
   DigestFactory digests;
 
+  // Gives the tenant "first" a key with `kSecretKey`.
+  void add_key(std::string access_key, KeyScope scope) {
+    tenants_.front().added_keys.push_back({std::move(access_key), kSecretKey, std::move(scope)});
+  }
+
  private:
   std::vector<Tenant> tenants_;
   std::array<std::unique_ptr<Service>, 2> gateways_;

@@ -285,6 +285,7 @@ class Recovery {
     }
     for (Tenant& tenant : tenants.changed) {
       generate_keys(tenant, client_.get_runtime());
+      tenant.added_keys.clear();
       state_.rekeyed_tenants.push_back(tenant.name);
     }
     table_ = {};

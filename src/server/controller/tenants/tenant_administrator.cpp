@@ -204,6 +204,10 @@ std::optional<Proposal> TenantAdministrator::propose_change(const control::Chang
   }
   Result<TenantPlan> plan =
       plan_tenant_changes(tenants, request.changes, request.options, leader_.get_health().get_capacity(), runtime_);
+  if (plan.ok() && wire::needs_format4(plan->delta) && !state_.get_map().is_upgrade_finalized()) {
+    plan = absl::FailedPreconditionError(
+        "version 0.6.0 knows no added keys and no traffic classes; run `tierq upgrade finalize` first");
+  }
   if (plan.ok() && !std::ranges::equal(list_guarded_tenants(request), empty_tenants, {}, &Tenant::id, &Tenant::id)) {
     plan = absl::UnavailableError("a tenant was added or replaced during the check for objects");
   }

@@ -1,6 +1,5 @@
 #include "server/controller/tenants/tenant_planner.h"
 
-#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
@@ -12,6 +11,77 @@
 
 namespace tierq {
 namespace {
+
+// An expired key stays this long, so that its clients are told why it fails.
+constexpr Duration kExpiredKeyRetention = 24h;
+
+std::string generate_secret_key(Runtime& runtime) { return absl::BytesToHexString(runtime.generate_secret(20)); }
+
+Status add_key(Tenant& tenant, const TenantChange& change, Runtime& runtime) {
+  const std::string access_key = make_access_key(tenant.id, change.key_nonce);
+  const auto existing = std::ranges::find(tenant.added_keys, access_key, &AddedKey::access_key);
+  if (existing != tenant.added_keys.end() && existing->scope == change.key_scope) return absl::OkStatus();
+  if (existing != tenant.added_keys.end() || access_key == tenant.access_key)
+    return absl::AlreadyExistsError(fmt::format("access key {} already exists", access_key));
+  const WallTime now = runtime.get_wall_time();
+  if (const std::optional<std::string> error = find_scope_error(change.key_scope, tenant.policy, now))
+    return absl::InvalidArgumentError(*error);
+  std::erase_if(tenant.added_keys,
+                [&](const AddedKey& key) { return key.scope.is_expired(now - kExpiredKeyRetention); });
+  if (tenant.added_keys.size() >= kMaxAddedKeyCount) {
+    return absl::FailedPreconditionError(
+        fmt::format("it has {} added keys, which is the limit; remove one first", kMaxAddedKeyCount));
+  }
+  tenant.added_keys.push_back({access_key, generate_secret_key(runtime), change.key_scope});
+  return absl::OkStatus();
+}
+
+Status remove_key(Tenant& tenant, const std::string& access_key) {
+  if (access_key == tenant.access_key)
+    return absl::InvalidArgumentError("the primary key cannot be removed; replace it with `tierq tenant rotate-keys`");
+  if (std::erase_if(tenant.added_keys, [&](const AddedKey& key) { return key.access_key == access_key; }) > 0)
+    return absl::OkStatus();
+  return absl::NotFoundError(fmt::format("access key {:?} does not exist", access_key.substr(0, kMaxTenantNameLength)));
+}
+
+void set_class(TenantPolicy& policy, const ClassChange& change) {
+  const auto existing = std::ranges::find(policy.classes, change.name, &TrafficClass::name);
+  update_class(existing != policy.classes.end() ? *existing : policy.classes.emplace_back(TrafficClass{change.name}),
+               change);
+}
+
+Status remove_class(Tenant& tenant, const std::string& name) {
+  if (std::erase_if(tenant.policy.classes, [&](const TrafficClass& entry) { return entry.name == name; }) == 0)
+    return absl::NotFoundError(fmt::format("class {:?} is not defined", name.substr(0, kMaxClassNameLength + 1)));
+  for (const AddedKey& key : tenant.added_keys) {
+    if (!tenant.policy.find_class_index(key.scope.class_name)) {
+      return absl::FailedPreconditionError(
+          fmt::format("access key {} selects class {:?}; remove the key first", key.access_key, name));
+    }
+  }
+  return absl::OkStatus();
+}
+
+Status update_tenant(Tenant& tenant, const TenantChange& change, Runtime& runtime) {
+  switch (change.action) {
+    case TenantAction::kAddKey:
+      return add_key(tenant, change, runtime);
+    case TenantAction::kRemoveKey:
+      return remove_key(tenant, change.access_key);
+    case TenantAction::kRemoveClass:
+      return remove_class(tenant, change.traffic_class.name);
+    case TenantAction::kSetClass:
+      set_class(tenant.policy, change.traffic_class);
+      break;
+    case TenantAction::kRotateKeys:
+      generate_keys(tenant, runtime);
+      break;
+    default:
+      update_policy(tenant.policy, change);
+  }
+  const std::optional<std::string> error = find_policy_error(tenant.policy);
+  return error ? absl::InvalidArgumentError(*error) : absl::OkStatus();
+}
 
 // The table with the changes of one batch laid over it.
 class TenantBatch {
@@ -30,11 +100,9 @@ class TenantBatch {
     }
     if (change.action == TenantAction::kRemove) return *std::exchange(tenant, std::nullopt);
     if (!tenant) tenant = Tenant{.id = ++last_id_, .name = change.name};
-    if (tenant->access_key.empty() || change.action == TenantAction::kRotateKeys) generate_keys(*tenant, runtime_);
-    if (change.action != TenantAction::kRotateKeys) update_policy(tenant->policy, change);
-    if (const std::optional<std::string> error = find_policy_error(tenant->policy)) {
-      return absl::InvalidArgumentError(fmt::format("tenant {:?}: {}", change.name, *error));
-    }
+    if (tenant->access_key.empty()) generate_keys(*tenant, runtime_);
+    if (const Status status = update_tenant(*tenant, change, runtime_); !status.ok())
+      return Status(status.code(), fmt::format("tenant {:?}: {}", change.name, get_message(status)));
     return *tenant;
   }
 
@@ -72,33 +140,48 @@ struct Total {
   [[nodiscard]] bool is_acceptable(double limit) const { return after <= std::max(before, limit) * kRoundingTolerance; }
 };
 
-Total sum_policies(const TenantTable& table, const TenantDelta& delta, double (*measure)(const TenantPolicy&)) {
+Total sum_tenants(const TenantTable& table, const TenantDelta& delta, double (*measure)(const Tenant&)) {
   Total total;
-  for (const auto& [id, tenant] : table.get_tenants()) total.before += measure(tenant.policy);
+  for (const auto& [id, tenant] : table.get_tenants()) total.before += measure(tenant);
   total.after = total.before;
-  for (const TenantId id : delta.removed) total.after -= measure(table.find_by_id(id)->policy);
+  for (const TenantId id : delta.removed) total.after -= measure(*table.find_by_id(id));
   for (const Tenant& tenant : delta.changed) {
     const Tenant* stored = table.find_by_id(tenant.id);
-    total.after += measure(tenant.policy) - (stored == nullptr ? 0 : measure(stored->policy));
+    total.after += measure(tenant) - (stored == nullptr ? 0 : measure(*stored));
   }
   return total;
 }
 
 // A tenant that sends 4 KiB reads needs a whole number of them in every window, however they are scheduled.
-double round_up_reservation(const TenantPolicy& policy) {
+double round_up_reservation(const Tenant& tenant) {
   const double seconds = to_seconds(qos::kPromiseWindow);
-  return std::ceil(policy.reservation * seconds / kRoundingTolerance) / seconds;
+  return std::ceil(tenant.policy.reservation * seconds / kRoundingTolerance) / seconds;
+}
+
+double get_extension_size(const Tenant& tenant) {
+  const auto get_size = [](const auto& list) { return list.empty() ? 0 : wire::get_message_size(list); };
+  return static_cast<double>(get_size(tenant.added_keys) + get_size(tenant.policy.classes));
 }
 
 Status check_limits(const TenantTable& table, const TenantDelta& delta, const TenantChangeOptions& options,
                     double capacity) {
-  const double count = sum_policies(table, delta, [](const TenantPolicy& /*policy*/) { return 1.0; }).after;
+  const double count = sum_tenants(table, delta, [](const Tenant& /*tenant*/) { return 1.0; }).after;
   if (count > kMaxTenantCount) {
     return absl::FailedPreconditionError(
         fmt::format("{} tenants would exceed the limit of {}", count, kMaxTenantCount));
   }
+  if (const Total size = sum_tenants(table, delta, get_extension_size); !size.is_acceptable(kMaxTenantExtensionSize)) {
+    return absl::FailedPreconditionError(
+        fmt::format("the added keys and the classes of all tenants would take {:.0f} bytes, above the limit of {}",
+                    size.after, kMaxTenantExtensionSize));
+  }
+  // The changes of a batch may lower a tenant's rates and those of its classes in any order.
+  for (const Tenant& tenant : delta.changed) {
+    if (const std::optional<std::string> error = find_class_error(tenant.policy))
+      return absl::InvalidArgumentError(fmt::format("tenant {:?}: {}", tenant.name, *error));
+  }
   if (options.allow_overcommit) return absl::OkStatus();
-  const Total reserved = sum_policies(table, delta, [](const TenantPolicy& policy) { return policy.reservation; });
+  const Total reserved = sum_tenants(table, delta, [](const Tenant& tenant) { return tenant.policy.reservation; });
   if (const double limit = kMaxReservedFraction * capacity; !reserved.is_acceptable(limit)) {
     return absl::FailedPreconditionError(
         fmt::format("reservations would total {:.1f} I/O units/s, above {:.1f}, which is {:.0f}% of the measured "
@@ -107,7 +190,7 @@ Status check_limits(const TenantTable& table, const TenantDelta& delta, const Te
                     reserved.after, limit, 100 * kMaxReservedFraction, capacity, reserved.before,
                     std::max(0.0, limit - reserved.before)));
   }
-  if (const Total rounded = sum_policies(table, delta, round_up_reservation); !rounded.is_acceptable(capacity)) {
+  if (const Total rounded = sum_tenants(table, delta, round_up_reservation); !rounded.is_acceptable(capacity)) {
     return absl::FailedPreconditionError(fmt::format(
         "no schedule could serve the reservations: they total {:.1f} I/O units/s, but {:.1f} in whole 4 KiB reads per "
         "10 s window, above the measured capacity of {:.1f}; use multiples of 0.1, or fewer tenants with a reservation",
@@ -118,11 +201,11 @@ Status check_limits(const TenantTable& table, const TenantDelta& delta, const Te
 
 }  // namespace
 
-// 20 and 40 characters, as S3 clients expect. The id makes the access key unique.
 void generate_keys(Tenant& tenant, Runtime& runtime) {
-  tenant.access_key =
-      absl::AsciiStrToUpper(fmt::format("TQ{}{:08x}", absl::BytesToHexString(runtime.generate_secret(5)), tenant.id));
-  tenant.secret_key = absl::BytesToHexString(runtime.generate_secret(20));
+  std::uint64_t nonce = 0;
+  for (const char byte : runtime.generate_secret(5)) nonce = (nonce << 8U) | static_cast<std::uint8_t>(byte);
+  tenant.access_key = make_access_key(tenant.id, nonce);
+  tenant.secret_key = generate_secret_key(runtime);
 }
 
 Result<TenantPlan> plan_tenant_changes(const TenantTable& table, const std::vector<TenantChange>& changes,

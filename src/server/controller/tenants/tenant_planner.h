@@ -13,7 +13,7 @@ struct TenantPlan {
   std::vector<Tenant> results;  // The tenant of each change, directly after it.
 };
 
-// Replaces both keys of `tenant`.
+// Replaces the primary key of `tenant`.
 void generate_keys(Tenant& tenant, Runtime& runtime);
 
 // Validates `changes` against `table` and `capacity`, in I/O units per second, and draws the new keys.

@@ -33,6 +33,15 @@ Status check_layout(const Layout& layout, bool test_mode) {
   return absl::OkStatus();
 }
 
+// A stream is opened by a request that has passed this check.
+Status check_scope(const KeyScope& scope, bool is_read, Runtime& runtime) {
+  if (scope.expiry_time && scope.is_expired(runtime.get_wall_time()))
+    return absl::UnauthenticatedError("the access key has expired");
+  if (!scope.bucket.empty())
+    return absl::PermissionDeniedError("the access key is bound to a bucket, and native objects are in no bucket");
+  return scope.is_read_only && !is_read ? absl::PermissionDeniedError("the access key is read-only") : absl::OkStatus();
+}
+
 Result<EmptyReply> to_empty_reply(const Status& status) {
   if (!status.ok()) return status;
   return EmptyReply{};
@@ -58,7 +67,8 @@ void NativeServer::accept_request(Request&& request, const rpc::Responder<Reques
   if (!status.ok()) {
     context = status;
   } else if constexpr (requires { request.header; }) {
-    context = accept_header(session, request.header);
+    context = accept_header(session, request.header,
+                            std::same_as<Request, native::Get> || std::same_as<Request, native::List>);
   }
   if (context.ok())
     return session.spawn_request(serve_request(session, std::forward<Request>(request), *context, responder));
@@ -134,16 +144,20 @@ Result<TenantBudget::Grant> NativeServer::acquire_buffer(TenantId tenant, std::u
   return objects_.get_resources().buffers.acquire_grant_or_refuse(tenant, get_buffer_size(data_size));
 }
 
-Result<RequestContext> NativeServer::accept_header(NativeSession& session, native::RequestHeader& header) const {
+Result<RequestContext> NativeServer::accept_header(NativeSession& session, native::RequestHeader& header,
+                                                   bool is_read) const {
   if (is_draining_) return make_busy_status("the gateway is stopping", kDrainRetryDelay);
   if (!tenants_.is_loaded()) return absl::UnavailableError("the gateway has not loaded the tenants yet");
   const Tenant* tenant = tenants_.find_by_access_key(header.access_key);
   if (tenant == nullptr) {
     if (Status status = objects_.check_keys_current(); !status.ok()) return status;
   }
-  if (tenant == nullptr || !session.verify_proof(*tenant, header.proof)) {
+  if (tenant == nullptr || !session.verify_proof(tenant->get_key(header.access_key).secret_key, header.proof)) {
     return absl::UnauthenticatedError("unknown access key or wrong secret key");
   }
+  const KeyView key = tenant->get_key(header.access_key);
+  if (Status status = check_scope(key.scope, is_read, runtime_); !status.ok()) return status;
+  const ClassIndex traffic_class = tenant->policy.find_class_index(key.scope.class_name).value_or(0);
   if (Status status = session.get_connection().begin_request(tenant->id); !status.ok()) return status;
   if (header.key.size() > native::kMaxKeySize) {
     return absl::InvalidArgumentError(
@@ -154,14 +168,15 @@ Result<RequestContext> NativeServer::accept_header(NativeSession& session, nativ
                            session.measure_transit_delay(header.send_time);
   if (timeout <= Duration::zero()) return absl::DeadlineExceededError("the request arrived after its deadline");
   if (!header.preload) {
-    if (Status status = objects_.check_queue_space(tenant->id); !status.ok()) return status;
+    if (Status status = objects_.check_queue_space(tenant->id, traffic_class); !status.ok()) return status;
   }
   header.key.insert(header.key.begin(), native::kKeyPrefix);
   return RequestContext{.tenant = tenant->id,
                         .deadline = runtime_.now() + timeout,
                         .preload = header.preload,
                         .cancellation = &session.get_cancellation(),
-                        .unconfirmed_keys = objects_.get_unconfirmed_keys(tenant->id)};
+                        .unconfirmed_keys = objects_.get_unconfirmed_keys(key.secret_key),
+                        .traffic_class = traffic_class};
 }
 
 Task<Result<native::GetReply>> NativeServer::execute_request(NativeSession& session, native::Get& request,

@@ -40,7 +40,7 @@ class NativeServer {
   Result<TenantBudget::Grant> acquire_buffer(TenantId tenant, std::uint64_t data_size);
 
   // Authenticates and validates `header`, and prefixes its key. Fails as busy if the tenant's queue is full.
-  Result<RequestContext> accept_header(NativeSession& session, native::RequestHeader& header) const;
+  Result<RequestContext> accept_header(NativeSession& session, native::RequestHeader& header, bool is_read) const;
 
   Task<Result<native::GetReply>> execute_request(NativeSession& session, native::Get& request, RequestContext& context);
   Task<Result<native::PutReply>> execute_request(NativeSession& session, native::Put& request, RequestContext& context);

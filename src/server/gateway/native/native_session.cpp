@@ -16,13 +16,10 @@ constexpr Duration kMaxSendTime = 24h * 365 * 50;
 
 }  // namespace
 
-bool NativeSession::verify_proof(const Tenant& tenant, const native::Proof& proof) {
-  const auto [entry, inserted] = proofs_.try_emplace(tenant.id);
-  ExpectedProof& expected = entry->second;
-  if (inserted || expected.secret_key != tenant.secret_key) {
-    expected = {.secret_key = tenant.secret_key, .proof = native::compute_proof(tenant.secret_key, nonce_)};
-  }
-  return CRYPTO_memcmp(expected.proof.data(), proof.data(), proof.size()) == 0;
+bool NativeSession::verify_proof(const std::string& secret_key, const native::Proof& proof) {
+  const auto [entry, inserted] = proofs_.try_emplace(secret_key);
+  if (inserted) entry->second = native::compute_proof(secret_key, nonce_);
+  return CRYPTO_memcmp(entry->second.data(), proof.data(), proof.size()) == 0;
 }
 
 Duration NativeSession::measure_transit_delay(Duration send_time) {

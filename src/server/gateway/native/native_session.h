@@ -46,8 +46,8 @@ class NativeSession {
   NativeConnection& get_connection() { return connection_; }
   [[nodiscard]] const Bytes& get_nonce() const { return nonce_; }
 
-  // Compares in constant time. A proof stops being valid when the tenant's secret key changes.
-  [[nodiscard]] bool verify_proof(const Tenant& tenant, const native::Proof& proof);
+  // Compares in constant time.
+  [[nodiscard]] bool verify_proof(const std::string& secret_key, const native::Proof& proof);
 
   // Returns how much longer the message stamped with `send_time` was in transit than the connection's fastest one.
   Duration measure_transit_delay(Duration send_time);
@@ -65,11 +65,6 @@ class NativeSession {
   void close_stream(native::StreamId id) { streams_.erase(id); }
 
  private:
-  struct ExpectedProof {
-    std::string secret_key;
-    native::Proof proof{};
-  };
-
   struct StreamEntry {
     std::shared_ptr<NativeStream> stream;
     std::unique_ptr<Timer> expiry;
@@ -78,7 +73,7 @@ class NativeSession {
   Runtime& runtime_;
   NativeConnection connection_;
   Bytes nonce_;
-  absl::flat_hash_map<TenantId, ExpectedProof> proofs_;
+  absl::flat_hash_map<std::string, native::Proof> proofs_;  // By secret key.
   std::optional<Duration> min_clock_offset_;
   TimePoint last_message_time_;
   std::size_t request_count_ = 0;

@@ -9,7 +9,9 @@
 #include "base/result.h"
 #include "base/task.h"
 #include "control/metering/usage.h"
+#include "control/placement/tenant.h"
 #include "scheduling/policy/continuation_delay.h"
+#include "scheduling/policy/request_wait.h"
 #include "scheduling/resources/cancellation.h"
 #include "scheduling/resources/resource_scheduler.h"
 #include "server/gateway/object/read_order.h"
@@ -30,7 +32,7 @@ enum class ReadIntent : std::uint8_t {
 // The keys with which a request was authenticated while the gateway may have missed their revocation.
 struct UnconfirmedKeys {
   TimePoint authentication_time;
-  std::size_t hash = 0;
+  std::optional<std::size_t> hash;  // Of the secret key. No value for an unsigned request.
 };
 
 // `has_begun_commit` is true if the delete may apply even after an error.
@@ -85,8 +87,11 @@ struct RequestContext {
   bool is_charge_exempt = false;  // For a write that finishes the work of another request, which was admitted.
 
   // If set, the operation has no effect and no result until the tenant table is confirmed, and fails with
-  // kPermissionDenied if the keys have changed. It waits after its admission, so the queues keep their bounds.
+  // kPermissionDenied if the key was revoked. It waits after its admission, so the queues keep their bounds.
   std::optional<UnconfirmedKeys> unconfirmed_keys;
+
+  ClassIndex traffic_class = 0;
+  RequestWait* wait = nullptr;  // If set, it gets the delays of the schedulers, and outlives readers and writers.
 };
 
 // Map epochs, which tell whether a write can still apply.
@@ -206,17 +211,21 @@ class ObjectService {
   virtual Task<std::vector<OverdueCollection>> take_overdue_collections() = 0;
 
   // Call directly after authenticating a request. Yields no value if the tenant table is known to be current.
-  [[nodiscard]] virtual std::optional<UnconfirmedKeys> get_unconfirmed_keys(TenantId /*tenant*/) const {
+  // `secret_key` is empty for an unsigned request.
+  [[nodiscard]] virtual std::optional<UnconfirmedKeys> get_unconfirmed_keys(std::string_view /*secret_key*/) const {
     return std::nullopt;
   }
 
   // Call before refusing an unknown access key. Fails with kUnavailable unless the tenant table is known to be current.
   [[nodiscard]] virtual Status check_keys_current() const { return absl::OkStatus(); }
 
-  // Returns a busy status if the queue of `tenant` is full. It spares a client protocol the receipt of a body.
-  virtual Status check_queue_space(TenantId tenant) = 0;
+  // Returns a busy status if the queue of the class is full. It spares a client protocol the receipt of a body.
+  virtual Status check_queue_space(TenantId tenant, ClassIndex traffic_class) = 0;
 
-  [[nodiscard]] virtual ContinuationDelay estimate_continuation_delay(TenantId /*tenant*/) const { return {}; }
+  [[nodiscard]] virtual ContinuationDelay estimate_continuation_delay(TenantId /*tenant*/,
+                                                                      ClassIndex /*traffic_class*/) const {
+    return {};
+  }
 
   // The number of full stripes that one transfer needs in flight to go at the reserved rate of `tenant`.
   [[nodiscard]] virtual std::size_t get_reserved_stripe_count(TenantId /*tenant*/, OperationKind /*kind*/) const {

@@ -16,8 +16,12 @@
 namespace tierq {
 namespace {
 
-std::size_t hash_keys(const Tenant* tenant) {
-  return tenant == nullptr ? 0 : std::hash<std::string>()(tenant->access_key + tenant->secret_key);
+std::size_t hash_secret(std::string_view secret_key) { return std::hash<std::string_view>()(secret_key); }
+
+bool has_secret(const Tenant& tenant, std::size_t hash) {
+  return hash_secret(tenant.secret_key) == hash || std::ranges::any_of(tenant.added_keys, [&](const AddedKey& key) {
+           return hash_secret(key.secret_key) == hash;
+         });
 }
 
 }  // namespace
@@ -68,8 +72,8 @@ Task<std::vector<OverdueCollection>> ObjectStore::take_overdue_collections() {
   co_return collections;
 }
 
-Status ObjectStore::check_queue_space(TenantId tenant) {
-  Status status = pipeline_ ? pipeline_->check_queue_space(tenant) : absl::OkStatus();
+Status ObjectStore::check_queue_space(TenantId tenant, ClassIndex traffic_class) {
+  Status status = pipeline_ ? pipeline_->check_queue_space(tenant, traffic_class) : absl::OkStatus();
   if (!status.ok()) meter_.record_refusal(tenant);
   return status;
 }
@@ -87,10 +91,10 @@ std::size_t ObjectStore::get_reserved_stripe_count(TenantId tenant, OperationKin
   return static_cast<std::size_t>(reservation * to_seconds(latency) / to_io_units(profile, price));
 }
 
-std::optional<UnconfirmedKeys> ObjectStore::get_unconfirmed_keys(TenantId tenant) const {
+std::optional<UnconfirmedKeys> ObjectStore::get_unconfirmed_keys(std::string_view secret_key) const {
   const TimePoint now = maps_.get_client().get_runtime().now();
   if (tenant_poller_.is_table_current(now)) return std::nullopt;
-  return UnconfirmedKeys{now, hash_keys(tenants_.find_tenant(tenant))};
+  return UnconfirmedKeys{now, secret_key.empty() ? std::nullopt : std::optional(hash_secret(secret_key))};
 }
 
 Status ObjectStore::check_keys_current() const {
@@ -102,7 +106,8 @@ Status ObjectStore::check_keys_current() const {
 Task<Status> ObjectStore::confirm_keys(const RequestContext& context) {
   const UnconfirmedKeys keys = context.unconfirmed_keys.value_or(UnconfirmedKeys{});
   const Status status = co_await tenant_poller_.confirm_table(keys.authentication_time, context.deadline);
-  if (!status.ok() || keys.hash == hash_keys(tenants_.find_tenant(context.tenant))) co_return status;
+  const Tenant* tenant = tenants_.find_tenant(context.tenant);
+  if (!status.ok() || (tenant != nullptr && (!keys.hash || has_secret(*tenant, *keys.hash)))) co_return status;
   co_return absl::PermissionDeniedError("the access key has been revoked");
 }
 
@@ -115,9 +120,9 @@ Result<Requester> ObjectStore::accept_request(RequestContext context, Bytes& key
     return absl::InvalidArgumentError(
         fmt::format("the key has {} bytes, but at most {} are allowed", key.size(), kMaxKeySize));
   if (!context.preload && !context.must_wait) {
-    if (Status status = check_queue_space(context.tenant); !status.ok()) return status;
+    if (Status status = check_queue_space(context.tenant, context.traffic_class); !status.ok()) return status;
   } else if (!context.preload && context.is_transfer_start) {
-    if (Status status = pipeline_->check_transfer_space(context.tenant); !status.ok()) {
+    if (Status status = pipeline_->check_transfer_space(context.tenant, context.traffic_class); !status.ok()) {
       meter_.record_refusal(context.tenant);
       return status;
     }

@@ -41,11 +41,12 @@ class ObjectStore final : public ObjectService {
   [[nodiscard]] bool is_listing_available() const override;
   [[nodiscard]] bool is_upgrade_finalized() const override { return maps_.get_map().is_upgrade_finalized(); }
   Task<std::vector<OverdueCollection>> take_overdue_collections() override;
-  [[nodiscard]] std::optional<UnconfirmedKeys> get_unconfirmed_keys(TenantId tenant) const override;
+  [[nodiscard]] std::optional<UnconfirmedKeys> get_unconfirmed_keys(std::string_view secret_key) const override;
   [[nodiscard]] Status check_keys_current() const override;
-  Status check_queue_space(TenantId tenant) override;
-  [[nodiscard]] ContinuationDelay estimate_continuation_delay(TenantId tenant) const override {
-    return pipeline_ ? pipeline_->admission->estimate_continuation_delay(tenant) : ContinuationDelay{};
+  Status check_queue_space(TenantId tenant, ClassIndex traffic_class) override;
+  [[nodiscard]] ContinuationDelay estimate_continuation_delay(TenantId tenant,
+                                                              ClassIndex traffic_class) const override {
+    return pipeline_ ? pipeline_->admission->estimate_continuation_delay(tenant, traffic_class) : ContinuationDelay{};
   }
   [[nodiscard]] std::size_t get_reserved_stripe_count(TenantId tenant, OperationKind kind) const override;
   ResourceScheduler& get_resources() override { return resources_; }

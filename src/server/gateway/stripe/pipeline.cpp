@@ -52,7 +52,7 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::acquire_ticket(const Requester& 
                           {tenant, static_cast<Tier>(requester.io_class), requester.kind, step.price, start_time});
   // A read may have looked up its record since the check at its arrival.
   if (is_first_wait && requester.context.is_transfer_start) {
-    if (Status status = admission->check_transfer_space(tenant); !status.ok()) {
+    if (Status status = admission->check_transfer_space(tenant, requester.context.traffic_class); !status.ok()) {
       probe.record_admission(status);
       co_return status;
     }
@@ -66,7 +66,9 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::acquire_ticket(const Requester& 
        .start_time = start_time,
        .is_price_estimated = is_price_estimated,
        .is_requeued = is_first_wait && requester.context.is_requeued,
-       .is_overtaking = is_first_wait && requester.context.is_overtaking});
+       .is_overtaking = is_first_wait && requester.context.is_overtaking,
+       .traffic_class = requester.context.traffic_class,
+       .wait = requester.context.wait});
   if (is_first_wait && absl::IsDeadlineExceeded(ticket.status())) {
     ticket = make_busy_status("the tenant is throttled: the request was not admitted in time for its deadline", 10ms);
   }
@@ -110,6 +112,7 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::start_request(const Requester& r
   if (!ticket.ok()) co_return ticket;
   const TimePoint start_time = runtime.now();
   const bool has_turn = co_await wait_for_cpu(requester, step, ticket->get());
+  if (RequestWait* wait = requester.context.wait) wait->record_wait(WaitCause::kCpu, start_time, runtime.now());
   if (!has_turn) {
     meter.record_refusal(requester.context.tenant);
     co_return cpu_refusal_;
@@ -127,12 +130,14 @@ void Pipeline::charge_price(const Requester& requester, const RequestStep& step,
   cpu.charge_spare_share(requester.context.tenant, cost - charged_cost);
 }
 
-Status Pipeline::check_queue_space(TenantId tenant) const {
-  return cpu.is_backlogged(tenant, kMaxSpareCpuWait / 2) ? cpu_refusal_ : admission->check_queue_space(tenant);
+Status Pipeline::check_queue_space(TenantId tenant, ClassIndex traffic_class) const {
+  return cpu.is_backlogged(tenant, kMaxSpareCpuWait / 2) ? cpu_refusal_
+                                                         : admission->check_queue_space(tenant, traffic_class);
 }
 
-Status Pipeline::check_transfer_space(TenantId tenant) const {
-  return cpu.is_backlogged(tenant, kMaxTransferCpuWait) ? cpu_refusal_ : admission->check_transfer_space(tenant);
+Status Pipeline::check_transfer_space(TenantId tenant, ClassIndex traffic_class) const {
+  return cpu.is_backlogged(tenant, kMaxTransferCpuWait) ? cpu_refusal_
+                                                        : admission->check_transfer_space(tenant, traffic_class);
 }
 
 Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_request(const Requester& requester, RequestStep step) const {
@@ -168,7 +173,8 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_metadata_request(const Req
 Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_lookup(const Requester& requester) const {
   const RequestStep step{get_metadata_price(get_profile()), requester.context.deadline};
   Result<std::unique_ptr<Ticket>> ticket = nullptr;
-  if (admission->can_correct_price(requester.context.tenant) && requester.context.read_intent != ReadIntent::kRecord) {
+  if (admission->can_correct_price(requester.context.tenant, requester.context.traffic_class) &&
+      requester.context.read_intent != ReadIntent::kRecord) {
     ticket = co_await acquire_ticket(requester, step, /*is_price_estimated=*/true);
   }
   co_return co_await start_request(requester, step, std::move(ticket));

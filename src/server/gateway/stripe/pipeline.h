@@ -41,10 +41,10 @@ struct Pipeline {
            CpuScheduler& cpu_scheduler, QuotaGuard& quota_guard);
 
   // Returns a busy status if a new request of `tenant` would only wait and then be refused.
-  [[nodiscard]] Status check_queue_space(TenantId tenant) const;
+  [[nodiscard]] Status check_queue_space(TenantId tenant, ClassIndex traffic_class) const;
 
   // The same for a request with `is_transfer_start`.
-  [[nodiscard]] Status check_transfer_space(TenantId tenant) const;
+  [[nodiscard]] Status check_transfer_space(TenantId tenant, ClassIndex traffic_class) const;
 
   // Yields a null ticket for a preload.
   Task<Result<std::unique_ptr<Ticket>>> admit_request(const Requester& requester, RequestStep step) const;

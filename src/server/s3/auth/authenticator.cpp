@@ -5,6 +5,15 @@
 
 namespace tierq::s3 {
 
+Result<Identity> make_identity(const Tenant& tenant, KeyView key, WallTime now) {
+  if (key.scope.is_expired(now)) return make_error(kAccessDenied, "the access key has expired");
+  return Identity{.tenant = tenant.id,
+                  .tenant_name = tenant.name,
+                  .scope = key.scope,
+                  .traffic_class = tenant.policy.find_class_index(key.scope.class_name).value_or(0),
+                  .secret_key = key.secret_key};
+}
+
 Result<Identity> Authenticator::authenticate_request(const Request& request, WallTime now) {
   if (const auto authorization = request.find_field("authorization")) {
     return authorization->starts_with("AWS ") ? authenticate_v2(request, now) : authenticate_v4(request, now);
@@ -24,10 +33,9 @@ Result<Identity> Authenticator::authenticate_v2(const Request& request, WallTime
   if (!signature.ok()) return signature.status();
   const Result<const Tenant*> tenant = get_tenant(signature->access_key);
   if (!tenant.ok()) return tenant.status();
-  if (Status status = verify_signature_v2(digests_, request, *signature, (*tenant)->secret_key); !status.ok()) {
-    return status;
-  }
-  return Identity{(*tenant)->id, (*tenant)->name};
+  const KeyView key = (*tenant)->get_key(signature->access_key);
+  if (Status status = verify_signature_v2(digests_, request, *signature, key.secret_key); !status.ok()) return status;
+  return make_identity(**tenant, key, now);
 }
 
 Result<Identity> Authenticator::authenticate_v4(const Request& request, WallTime now) {
@@ -35,11 +43,13 @@ Result<Identity> Authenticator::authenticate_v4(const Request& request, WallTime
   if (!signature.ok()) return signature.status();
   const Result<const Tenant*> tenant = get_tenant(signature->access_key);
   if (!tenant.ok()) return tenant.status();
-  Result<std::shared_ptr<Hmac>> key = verifier_.verify_request(request, *signature, (*tenant)->secret_key);
-  if (!key.ok()) return key.status();
-  Identity identity{(*tenant)->id, (*tenant)->name};
-  if (request.find_field("x-amz-content-sha256").value_or("").starts_with("STREAMING-AWS4-HMAC-SHA256-")) {
-    identity.chunk_verifier.emplace(std::move(*key), *signature);
+  const KeyView key = (*tenant)->get_key(signature->access_key);
+  Result<std::shared_ptr<Hmac>> signing_key = verifier_.verify_request(request, *signature, key.secret_key);
+  if (!signing_key.ok()) return signing_key.status();
+  Result<Identity> identity = make_identity(**tenant, key, now);
+  if (identity.ok() &&
+      request.find_field("x-amz-content-sha256").value_or("").starts_with("STREAMING-AWS4-HMAC-SHA256-")) {
+    identity->chunk_verifier.emplace(std::move(*signing_key), *signature);
   }
   return identity;
 }

@@ -14,7 +14,13 @@ struct Identity {
   TenantId tenant = 0;
   std::string tenant_name;
   std::optional<ChunkVerifier> chunk_verifier;  // Set if the body has signed chunks.
+  KeyScope scope;
+  ClassIndex traffic_class = 0;
+  std::string_view secret_key;  // Empty for an unsigned request. It is valid only until the next suspension.
 };
+
+// For a request whose signature `key` has verified. Fails if the key has expired.
+Result<Identity> make_identity(const Tenant& tenant, KeyView key, WallTime now);
 
 // Finds the tenant that signed a request. There is no anonymous access.
 class Authenticator {

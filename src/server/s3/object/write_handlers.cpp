@@ -1,3 +1,4 @@
+#include "server/s3/auth/authorizer.h"
 #include "server/s3/handlers.h"
 #include "server/s3/object/conflict_backoff.h"
 #include "server/s3/object/object_write.h"
@@ -129,8 +130,11 @@ Task<Status> delete_entry(Operation& operation, const DeleteRequest::Entry& entr
   if (!entry.version_id.empty() && entry.version_id != "null") {
     co_return make_error(kNotImplemented, "versioning is not supported");
   }
+  const ObjectName name{operation.get_name().bucket, entry.key};
+  if (Status status = authorize_object(operation.identity.scope, name, /*is_write=*/true); !status.ok())
+    co_return status;
   if (!skip_status.ok()) co_return skip_status;
-  co_return co_await delete_key(operation, {operation.get_name().bucket, entry.key}, bucket_creation_time);
+  co_return co_await delete_key(operation, name, bucket_creation_time);
 }
 
 }  // namespace

@@ -11,13 +11,16 @@ namespace {
 class RevocationTest : public ClusterServiceTest, public testing::WithParamInterface<bool> {
  protected:
   // Yields the outcomes of requests that arrive 5 s after `action`, directly before the gateway's fault ends.
-  std::set<std::string> send_after_change(TenantAction action) {
+  std::set<std::string> send_after_change(TenantAction action, const std::string& access_key = "") {
     Simulator& simulator = cluster_->get_simulator();
     SimProcess& gateway = cluster_->get_gateway_process(0);
     service_.emplace(gateway, cluster_->get_gateway(0).get_objects(), make_tenant_lookup(cluster_->get_gateway(0)));
     EXPECT_EQ(run_call({"PUT", "/bucket/key", "data"}).status, 200);
     GetParam() ? gateway.pause() : cluster_->isolate_process(gateway);
-    EXPECT_TRUE(simulator.run_task(cluster_->get_admin().change_tenants({{.action = action, .name = "tenant"}})).ok());
+    EXPECT_TRUE(simulator
+                    .run_task(cluster_->get_admin().change_tenants(
+                        {{.action = action, .name = "tenant", .access_key = access_key}}))
+                    .ok());
     simulator.run_for(5s);
     std::set<std::string> outcomes;
     TaskScope scope;
@@ -28,6 +31,16 @@ class RevocationTest : public ClusterServiceTest, public testing::WithParamInter
     GetParam() ? gateway.resume() : cluster_->heal_partitions();
     simulator.run_for(10s);
     return outcomes;
+  }
+
+  // The test's requests then use the new key.
+  std::string switch_to_new_key(std::uint64_t nonce) {
+    Simulator& simulator = cluster_->get_simulator();
+    const TenantChange change{.action = TenantAction::kAddKey, .name = "tenant", .key_nonce = nonce};
+    const AddedKey key = simulator.run_task(cluster_->get_admin().change_tenants({change}))->front().added_keys.back();
+    simulator.run_for(100ms);
+    tenant_.secret_key = key.secret_key;
+    return tenant_.access_key = key.access_key;
   }
 
   Task<> store_outcome(Call call, std::set<std::string>& outcomes) {
@@ -41,6 +54,16 @@ TEST_P(RevocationTest, RefusesARevokedKey) {
 
 TEST_P(RevocationTest, ServesAValidKey) {
   EXPECT_THAT(send_after_change(TenantAction::kSet), testing::ElementsAre("200", "204"));
+}
+
+TEST_P(RevocationTest, RefusesARemovedKey) {
+  EXPECT_THAT(send_after_change(TenantAction::kRemoveKey, switch_to_new_key(1)), testing::ElementsAre("403"));
+}
+
+TEST_P(RevocationTest, ServesAKeyAfterAnotherOfItsTenantIsRemoved) {
+  const std::string removed_key = switch_to_new_key(1);
+  switch_to_new_key(2);
+  EXPECT_THAT(send_after_change(TenantAction::kRemoveKey, removed_key), testing::ElementsAre("200", "204"));
 }
 
 INSTANTIATE_TEST_SUITE_P(All, RevocationTest, testing::Bool());
