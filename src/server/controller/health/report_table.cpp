@@ -25,6 +25,11 @@ std::vector<double> compute_repair_loads(const NodeReport& previous, const NodeR
   return loads;
 }
 
+bool is_same_working_disk(const DiskInfo& reported, const DiskInfo& recorded) {
+  return !reported.failed && reported.store_id == recorded.store_id &&
+         reported.replacement_tag == recorded.replacement_tag;
+}
+
 }  // namespace
 
 bool ReportTable::store_report(NodeId node, std::uint64_t process_id, std::uint64_t sequence, NodeReport report) {
@@ -67,7 +72,7 @@ const NodeReport* ReportTable::find_membership_report(GroupId group, std::size_t
   const NodeReport* report = find_report(disk.node);
   const bool is_valid = report != nullptr && disk.index < report->disks.size() &&
                         report->map_epoch >= std::max(node.boot_epoch, map_.groups[group].join_epochs[slot]) &&
-                        report->disks[disk.index].info == DiskInfo{node.disks[disk.index].store_id, false};
+                        is_same_working_disk(report->disks[disk.index].info, node.disks[disk.index]);
   return is_valid ? report : nullptr;
 }
 
