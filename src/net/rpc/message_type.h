@@ -31,6 +31,10 @@ enum class MessageType : std::uint8_t {
   kProbeDisks = 47,
   kRestoreRecords = 170,
   kRetryRepair = 171,
+  kListChanges = 185,
+  kFetchRecords = 186,
+  kCheckStop = 187,
+  kReportRollout = 188,
   kRequireMerge = 248,
 
   // Tenant shares, served by nodes: 48 to 63.

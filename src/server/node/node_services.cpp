@@ -79,6 +79,7 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
 void NodeServices::handle_map_change(const MapChanges& changes) {
   memberships_.update_memberships(changes, environment_.metadata.store_ids);
   substitutes_.handle_map_change(changes);
+  merge_service_.handle_map_change(changes);
   voted_epochs_.handle_map_change();
   inventory_.handle_map_change();
   purger_.handle_map_change();
@@ -122,6 +123,7 @@ void NodeServices::run_maintenance() {
   // The disk has missed writes, so it rejoins its groups as after any restart.
   if (disks_.has_recovered_disk()) environment_.request_restart();
   records_.flush_confirmations();
+  records_.get_recent_changes().expire_entries(state_.runtime.now());
   inventory_.run_maintenance();
   substitutes_.run_maintenance();
   repairer_.request_scheduling();

@@ -16,6 +16,11 @@ struct VotedEpochs {
   friend bool operator==(const VotedEpochs&, const VotedEpochs&) = default;
 };
 
+struct ChangeLogInfo {
+  NodeId node = 0;
+  std::uint64_t entry_count = 0;
+};
+
 struct MergeReply {
   MemberState state = MemberState::kJoining;  // Without `accepts_joining`, a joining member fills in nothing else.
   Epoch settled_epoch = 0;
@@ -33,6 +38,12 @@ struct MergeReply {
   VotedEpochs voted_epochs;
 
   bool tracks_substitutes = false;  // The member sends `RequireMerge`. Earlier releases do not.
+
+  // The member is fetching records that it has missed, so its digest is about to change.
+  bool is_catching_up = false;
+
+  // Set with `changed_keys` by a member that answers `ListChanges` and `FetchRecords`.
+  std::optional<ChangeLogInfo> change_log;
 };
 
 // Asks for one page of records. If the page has `digest`, the reply leaves it out. Without `digest`, it is a copy.
@@ -60,6 +71,35 @@ struct CompareRecords {
   std::vector<Bytes> keys;  // Sorted and distinct.
   RecordDigest digest = 0;
   std::uint32_t hint_count = 0;
+  std::optional<RecordDigest> location_digest;  // Must match too, if set.
+  bool accepts_joining = false;
+};
+
+struct ChangeList {
+  std::vector<Bytes> keys;                   // Sorted and distinct.
+  RecordPage page;                           // The member's records of `keys`.
+  std::optional<std::uint64_t> next_cursor;  // Set if the log has older keys.
+};
+
+// Asks for one chunk of a member's log of changed keys. Without `cursor`, for the newest.
+struct ListChanges {
+  static constexpr MessageType kType = MessageType::kListChanges;
+  using Reply = ChangeList;
+
+  GroupId group = 0;
+  Epoch group_epoch = 0;
+  std::optional<std::uint64_t> cursor;
+};
+
+// Asks for the page with the records of `keys`. If the page has `digest`, the reply leaves it out.
+struct FetchRecords {
+  static constexpr MessageType kType = MessageType::kFetchRecords;
+  using Reply = MergeReply;
+
+  GroupId group = 0;
+  Epoch group_epoch = 0;
+  std::vector<Bytes> keys;  // Sorted and distinct.
+  RecordDigest digest = 0;
   std::optional<RecordDigest> location_digest;  // Must match too, if set.
   bool accepts_joining = false;
 };

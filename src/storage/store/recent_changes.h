@@ -1,34 +1,94 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
+#include <optional>
 #include <vector>
 
 #include "storage/store/record.h"
 
 namespace tierq {
 
-// The keys whose records changed last, by membership interval. They only tell a merge where to look for a difference,
-// so they need be neither durable nor complete.
+// A log in memory of the keys whose records changed, by membership interval. It only tells a merge where to look for a
+// difference, so it need be neither durable nor complete.
 class RecentChanges {
  public:
-  // Per membership interval. A full table drops its older half.
-  static constexpr std::size_t kMaxKeyCount = 1024;
+  // A log is read and truncated in chunks of at most this many keys.
+  static constexpr std::size_t kChunkKeyCount = 256;
 
-  void add_key(MembershipInterval membership_interval, const Bytes& key);
-  void clear_membership_interval(MembershipInterval membership_interval) { tables_.erase(membership_interval); }
+  // Truncation leaves a log this many entries, and those of `kMinAge`, which outlasts the detection of a failure.
+  static constexpr std::size_t kMinKeyCount = 1024;
+  static constexpr Duration kMinAge = 10s;
 
-  // Newest first.
+  struct Chunk {
+    std::vector<Bytes> keys;                   // Sorted and distinct.
+    std::optional<std::uint64_t> next_cursor;  // Set if there are older keys.
+  };
+
+  // Beyond `max_byte_count` in all logs together, some are truncated to `kMinKeyCount` whatever their age.
+  explicit RecentChanges(std::size_t max_byte_count = 128 * kMiB) : max_byte_count_(max_byte_count) {}
+
+  void add_key(MembershipInterval membership_interval, std::string_view key);
+
+  // Also ends the retention.
+  void clear_membership_interval(MembershipInterval membership_interval);
+
+  // While `priority` is above 0, no entry expires. A lack of memory truncates the logs of the lowest priority first.
+  void set_retention(MembershipInterval membership_interval, std::uint8_t priority);
+
+  // Call a few times per second.
+  void expire_entries(TimePoint now);
+
+  // Distinct, and newest first.
   [[nodiscard]] std::vector<Bytes> list_keys(MembershipInterval membership_interval, std::size_t max_count) const;
 
+  // Without `cursor`, the newest chunk.
+  [[nodiscard]] Chunk read_chunk(MembershipInterval membership_interval, std::optional<std::uint64_t> cursor) const;
+
+  // A key can have several entries.
+  [[nodiscard]] std::size_t get_entry_count(MembershipInterval membership_interval) const;
+
  private:
-  using Table = absl::flat_hash_map<Bytes, std::uint64_t>;  // The values are sequence numbers.
+  // Each key is followed by its size, so the newest is read first.
+  struct PackedKeys {
+    Bytes data;
+    std::size_t count = 0;
 
-  // The `max_count` newest entries, newest first.
-  static std::vector<const Table::value_type*> sort_entries(const Table& table, std::size_t max_count);
+    void append_key(std::string_view key);
+    [[nodiscard]] std::vector<std::string_view> list_newest_first() const;
+    void remove_duplicates();
+  };
 
-  absl::flat_hash_map<MembershipInterval, Table> tables_;
-  std::uint64_t sequence_ = 0;
+  struct SealedChunk {
+    PackedKeys keys;
+    std::uint64_t number = 0;
+    TimePoint seal_time;
+  };
+
+  struct Log {
+    PackedKeys open_chunk;
+    std::deque<SealedChunk> sealed_chunks;  // Oldest first.
+    std::size_t sealed_key_count = 0;
+    std::uint8_t priority = 0;
+
+    [[nodiscard]] bool has_surplus() const {
+      return !sealed_chunks.empty() && sealed_key_count - sealed_chunks.front().keys.count >= kMinKeyCount;
+    }
+  };
+
+  void seal_chunk(MembershipInterval membership_interval, Log& log);
+
+  // Drops the surplus chunks that were sealed by `max_seal_time`.
+  void truncate_log(MembershipInterval membership_interval, TimePoint max_seal_time);
+
+  std::size_t max_byte_count_;
+  absl::flat_hash_map<MembershipInterval, Log> logs_;
+  absl::btree_set<MembershipInterval> long_logs_;  // Those with a surplus.
+  std::size_t byte_count_ = 0;                     // Of the sealed chunks.
+  std::uint64_t sealed_chunk_count_ = 0;
+  TimePoint now_;  // Of the last `expire_entries`.
 };
 
 }  // namespace tierq

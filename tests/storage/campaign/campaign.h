@@ -42,6 +42,10 @@ CampaignResult run_log_campaign(std::uint64_t seed);
 // destroyed, and every key must have its last acknowledged value.
 CampaignResult run_outage_campaign(std::uint64_t seed);
 
+// Keeps one or two members of a group down for thousands of writes and deletes. They return, perhaps on rolled-back
+// volumes, and they or their sources restart or lose links while they catch up. All members must end up equal.
+CampaignResult run_reboot_campaign(std::uint64_t seed);
+
 // Races several plain and conditional writers of each key, while one gateway's frames are delayed and its writers stop.
 // No write may replace an acknowledged one that started after it had stopped.
 CampaignResult run_race_campaign(std::uint64_t seed);

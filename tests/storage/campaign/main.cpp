@@ -29,7 +29,7 @@ int main(int argc, char** argv) {
   app.add_option("--first-seed", first_seed, "The first seed");
   app.add_option("--count", seed_count, "The number of consecutive seeds");
   app.add_option("--part", part, "The simulation to run for each seed")
-      ->check(CLI::IsMember({"all", "faults", "devices", "logs", "outages", "racks", "races", "availability",
+      ->check(CLI::IsMember({"all", "faults", "devices", "logs", "outages", "racks", "reboots", "races", "availability",
                              "partitions", "forks", "quotas", "parts", "volumes"}));
   CLI11_PARSE(app, argc, argv);
 
@@ -43,6 +43,7 @@ int main(int argc, char** argv) {
     run_part("logs", tierq::campaign::run_log_campaign);
     run_part("outages", tierq::campaign::run_outage_campaign);
     run_part("racks", tierq::campaign::run_rack_campaign);
+    run_part("reboots", tierq::campaign::run_reboot_campaign);
     run_part("races", tierq::campaign::run_race_campaign);
     run_part("availability", tierq::campaign::run_availability_campaign);
     run_part("partitions", tierq::campaign::run_partition_campaign);

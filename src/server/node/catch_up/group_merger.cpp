@@ -10,13 +10,15 @@
 namespace tierq {
 namespace {
 
-constexpr Duration kPageTimeout = 1s;
-
 // A page holds the event loops of both nodes, which matters less than the round trips while a vote is urgent.
 constexpr std::uint32_t kUrgentPageSize = 512;
 
 // Each comparison asks for this multiple of the previous one's recent keys.
 constexpr std::uint32_t kHintFactor = 4;
+
+// A member that differs from every source in more than this many recent keys has missed commits. Fewer may be in
+// flight.
+constexpr std::uint32_t kMaxInFlightCount = 64;
 
 // How often a merge checks whether the running merge of its group has ended.
 constexpr Duration kPollInterval = 100ms;
@@ -26,6 +28,9 @@ constexpr Duration kAbandonDelay = 2s;
 
 // Replaces `kStartTimeout` for silent members that are up, and for lost ones if the others are no read quorum.
 constexpr Duration kLossTimeout = 10s;
+
+// The other members stop waiting for one whose merges have failed for this long.
+constexpr Duration kCatchUpTimeout = 2s;
 
 std::uint32_t get_page_size(const Membership& membership) {
   return membership.is_vote_urgent() ? kUrgentPageSize : kStepSize;
@@ -45,6 +50,27 @@ const Record* find_newest(const auto& copies) {
   return std::ranges::max(
              copies, {}, [](const auto& copy) { return std::pair(copy.record->get_rank(), copy.record->is_confirmed); })
       .record;
+}
+
+void update_catch_up_state(Membership& membership, bool has_merged, TimePoint now) {
+  membership.catch_up_failure_time = std::min(membership.catch_up_failure_time, now);
+  if (has_merged || now - membership.catch_up_failure_time >= kCatchUpTimeout) membership.is_catching_up = false;
+  if (!membership.is_catching_up) membership.catch_up_failure_time = kNever;
+}
+
+bool is_behind(const MergeReply& reply) { return reply.is_catching_up && !reply.has_equal_digest; }
+
+// Empty unless every source differs from the member and has a log.
+std::vector<NodeId> list_log_sources(const std::vector<MergeReply>& replies) {
+  std::vector<ChangeLogInfo> logs;
+  for (const MergeReply& reply : replies) {
+    if (!reply.change_log) return {};
+    logs.push_back(*reply.change_log);
+  }
+  std::ranges::sort(logs, std::greater(), [](ChangeLogInfo log) { return std::pair(log.entry_count, log.node); });
+  std::vector<NodeId> sources(logs.size());
+  std::ranges::transform(logs, sources.begin(), &ChangeLogInfo::node);
+  return sources;
 }
 
 // Whether a merge that began at `start_time` need not wait for the silent members. Records when a read quorum first
@@ -99,13 +125,21 @@ Task<Status> GroupMerger::merge_group(MembershipPtr membership, MergeScope scope
   membership->is_merging = false;
   membership->voted_keys.clear();
   if (!status.ok()) ++failure_count_;
+  update_catch_up_state(*membership, status.ok(), node_.runtime.now());
   co_return status;
 }
 
 Task<Status> GroupMerger::catch_up(Membership& membership, MergeScope scope) {
-  Result<std::optional<Epoch>> settled_epoch = std::nullopt;
-  if (scope == MergeScope::kDifferences) settled_epoch = co_await merge_recent_changes(membership);
-  if (settled_epoch.ok() && !*settled_epoch) settled_epoch = co_await merge_pages(membership);
+  Result<Comparison> comparison = Comparison{};
+  if (scope == MergeScope::kDifferences)
+    comparison = co_await merge_recent_changes(membership, /*stops_if_behind=*/true);
+  if (comparison.ok() && !comparison->log_sources.empty())
+    comparison = co_await replay_logs(membership, comparison->log_sources);
+  if (comparison.ok() && !comparison->log_sources.empty())
+    comparison = co_await merge_recent_changes(membership, /*stops_if_behind=*/false);
+  if (!comparison.ok()) co_return comparison.status();
+  Result<Epoch> settled_epoch = comparison->settled_epoch.value_or(0);
+  if (!comparison->settled_epoch) settled_epoch = co_await merge_pages(membership);
   if (!settled_epoch.ok()) co_return settled_epoch.status();
 
   // The member's own staged records counted as merged, so even an empty batch is awaited.
@@ -115,16 +149,16 @@ Task<Status> GroupMerger::catch_up(Membership& membership, MergeScope scope) {
   node_.memberships.mark_synced(membership);
   voted_epochs_.record_vote(membership.membership_interval.group);
   disputed_groups_.erase(membership.membership_interval.group);
-  membership.swept_epoch = std::max(membership.swept_epoch, settled_epoch->value_or(0));
+  membership.swept_epoch = std::max(membership.swept_epoch, *settled_epoch);
   co_return absl::OkStatus();
 }
 
 // If every source has the member's own digest once `keys` are left out, merging those is a merge of all records.
-Task<Result<std::optional<Epoch>>> GroupMerger::merge_recent_changes(Membership& membership) {
-  RecentChanges& changes = node_.records.get_recent_changes();
+Task<Result<GroupMerger::Comparison>> GroupMerger::merge_recent_changes(Membership& membership, bool stops_if_behind) {
+  const RecentChanges& changes = node_.records.get_recent_changes();
   absl::btree_set<Bytes> keys;
   for (std::uint32_t hint_count = kHintFactor;
-       hint_count <= kHintFactor * RecentChanges::kMaxKeyCount && keys.size() <= RecentChanges::kMaxKeyCount;
+       hint_count <= kHintFactor * RecentChanges::kMinKeyCount && keys.size() <= RecentChanges::kMinKeyCount;
        hint_count *= kHintFactor) {
     if (Status status = co_await purger_.purge_tombstones(membership); !status.ok()) co_return status;
     CompareRecords request{.keys = {keys.begin(), keys.end()}, .hint_count = hint_count};
@@ -139,22 +173,43 @@ Task<Result<std::optional<Epoch>>> GroupMerger::merge_recent_changes(Membership&
     if (answers->has_equal_digests()) {
       Result<RecordPage> own_page = node_.records.get_records(membership.membership_interval, request.keys);
       if (own_page.ok() && own_page->next_key) break;
-      // All nine agree, and nothing has changed since, so no merge will need the hints or a request.
-      if (keys.empty() && answers->replies.size() == kGroupSize - 1 &&
-          node_.records.compute_digest(membership.membership_interval, {}) == digest) {
-        changes.clear_membership_interval(membership.membership_interval);
-        membership.substituted_slots.reset();
-      }
+      release_change_log(membership, *answers,
+                         keys.empty() && node_.records.compute_digest(membership.membership_interval, {}) == digest);
       const Status status = co_await apply_answers(membership, *answers, std::move(own_page), std::nullopt);
       if (!status.ok()) co_return status;
-      co_return answers->settled_epoch;
+      co_return Comparison{.settled_epoch = answers->settled_epoch};
+    }
+    // Going on would scan the group for records that the other member is about to have.
+    if (membership.is_synced() && std::ranges::any_of(answers->replies, is_behind) &&
+        std::ranges::any_of(answers->replies, &MergeReply::has_equal_digest)) {
+      membership.is_catching_up = false;
+      co_return absl::UnavailableError("another member is catching up");
+    }
+    if (stops_if_behind && hint_count > kMaxInFlightCount) {
+      if (std::vector<NodeId> sources = list_log_sources(answers->replies); !sources.empty())
+        co_return Comparison{.log_sources = std::move(sources)};
     }
     const std::vector<Bytes> own_keys = changes.list_keys(membership.membership_interval, hint_count);
     keys.insert(own_keys.begin(), own_keys.end());
     for (const MergeReply& reply : answers->replies) keys.insert(reply.changed_keys.begin(), reply.changed_keys.end());
     if (keys.size() == request.keys.size() && answers->purge_epoch == purger_.get_purge_epoch()) break;
   }
-  co_return std::nullopt;
+  co_return Comparison{};
+}
+
+void GroupMerger::release_change_log(Membership& membership, const Answers& answers, bool is_unchanged) {
+  RecentChanges& changes = node_.records.get_recent_changes();
+  // All nine agree, and nothing has changed since, so no merge will need the hints or a request.
+  const bool is_settled = is_unchanged && answers.replies.size() == kGroupSize - 1;
+  if (is_settled) membership.substituted_slots.reset();
+  const ClusterMap& map = node_.maps.get_map();
+  const auto is_up = [&](DiskId disk) { return map.nodes[disk.node].up; };
+  if (answers.is_partial || !std::ranges::all_of(map.groups[membership.membership_interval.group].disks, is_up)) return;
+  if (is_settled) {
+    changes.clear_membership_interval(membership.membership_interval);
+  } else {
+    changes.set_retention(membership.membership_interval, 0);
+  }
 }
 
 Task<Result<Epoch>> GroupMerger::merge_pages(Membership& membership) {
@@ -171,15 +226,11 @@ Task<Result<Epoch>> GroupMerger::merge_pages(Membership& membership) {
 
     begin = sent_page->next_key;
     if (!answers->has_equal_digests()) {
-      Result<RecordPage> own_page =
-          node_.records.scan_records(membership.membership_interval, request.begin, page_size);
-      begin = own_page.ok() ? own_page->next_key : std::nullopt;
-      for (MergeReply& reply : answers->replies) {
-        if (reply.has_equal_digest) reply.page = *sent_page;
-        if (reply.page.next_key && (!begin || *reply.page.next_key < *begin)) begin = reply.page.next_key;
-      }
-      const Status status = co_await apply_answers(membership, *answers, std::move(own_page), begin);
-      if (!status.ok()) co_return status;
+      Result<std::optional<Bytes>> end =
+          co_await apply_pages(membership, *answers, *sent_page,
+                               node_.records.scan_records(membership.membership_interval, request.begin, page_size));
+      if (!end.ok()) co_return end.status();
+      begin = std::move(*end);
     }
     settled_epoch = std::min(settled_epoch, answers->settled_epoch);
     if (begin) co_await wait_for_turn(membership);
@@ -269,25 +320,37 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
     if (peer.check_responsive(kPageTimeout / 4)) calls.start_call(disk.node, peer, request);
   }
   const TimePoint deadline = node_.runtime.now() + kPageTimeout;
-  while (auto outcome = co_await calls.wait_for_outcome(deadline)) {
-    if (absl::IsFailedPrecondition(outcome->result.status()))
-      node_.maps.synchronize_with(static_cast<NodeId>(outcome->tag));
-    if (!outcome->result.ok()) continue;
-    std::erase(lost_nodes, outcome->tag);
-    std::erase(up_nodes, outcome->tag);
-    MergeReply& reply = *outcome->result;
+  // A member that cannot vote stops at a sufficient set of sources. Any other waits for every member's records.
+  const auto may_stop = [&] {
+    return own_state != MemberState::kSynced && sources.is_sufficient() && !disputed_groups_.contains(request.group);
+  };
+  const auto add_reply = [&](NodeId node, MergeReply reply) {
+    std::erase(lost_nodes, node);
+    std::erase(up_nodes, node);
     result.add_member(reply.state, reply.voted_epochs);
     result.settled_epoch = std::min(result.settled_epoch, reply.settled_epoch);
     purger_.adopt_purge_epoch(reply.purge_epoch, reply.tombstone_epoch);
     if (reply.state == MemberState::kJoining) {
-      joining_nodes.push_back(static_cast<NodeId>(outcome->tag));
+      joining_nodes.push_back(node);
     } else {
       result.replies.push_back(std::move(reply));
     }
-
-    // A member that cannot vote stops at a sufficient set of sources. Any other waits for every member's records.
-    if (own_state != MemberState::kSynced && sources.is_sufficient() && !disputed_groups_.contains(request.group))
-      break;
+  };
+  // A source that is catching up itself counts as the last to answer, since a scan would have to find what it lacks.
+  std::vector<std::pair<NodeId, MergeReply>> deferred_replies;
+  while (auto outcome = co_await calls.wait_for_outcome(deadline)) {
+    const auto node = static_cast<NodeId>(outcome->tag);
+    if (absl::IsFailedPrecondition(outcome->result.status())) node_.maps.synchronize_with(node);
+    if (!outcome->result.ok()) continue;
+    if (is_behind(*outcome->result)) {
+      deferred_replies.emplace_back(node, std::move(*outcome->result));
+      continue;
+    }
+    add_reply(node, std::move(*outcome->result));
+    if (may_stop()) break;
+  }
+  for (auto& [node, reply] : deferred_replies) {
+    if (!may_stop()) add_reply(node, std::move(reply));
   }
   membership.has_tracking_voters =
       result.replies.size() >= kReadQuorum - 1 && std::ranges::all_of(result.replies, &MergeReply::tracks_substitutes);
@@ -315,6 +378,8 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
   if (sources.get_count(MemberState::kSynced) < kGroupSize) result.settled_epoch = 0;
   co_return result;
 }
+
+template Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membership, FetchRecords request);
 
 template <typename Request>
 Task<> GroupMerger::ask_migration_sources(Request request, std::vector<NodeId>& joining_nodes, Answers& answers) {
@@ -355,6 +420,19 @@ Task<Status> GroupMerger::apply_answers(Membership& membership, Answers& answers
   Status status = stage_merge(batch, membership, answers, *own_page, end);
   if (!batch.is_empty()) status.Update(co_await store_records(membership, std::move(batch)));
   co_return status;
+}
+
+Task<Result<std::optional<Bytes>>> GroupMerger::apply_pages(Membership& membership, Answers& answers,
+                                                            const RecordPage& equal_page, Result<RecordPage> own_page) {
+  answers.equal_page = &equal_page;
+  std::optional<Bytes> end = own_page.ok() ? own_page->next_key : std::nullopt;
+  for (const MergeReply& reply : answers.replies) {
+    const std::optional<Bytes>& next_key = answers.get_page(reply).next_key;
+    if (next_key && (!end || *next_key < *end)) end = next_key;
+  }
+  const Status status = co_await apply_answers(membership, answers, std::move(own_page), end);
+  if (!status.ok()) co_return status;
+  co_return end;
 }
 
 Task<Status> GroupMerger::store_records(const Membership& membership, RecordStore::Batch batch) {
@@ -464,7 +542,7 @@ Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& mem
   Candidates candidates;
   for (std::size_t index = 0; index < answers.replies.size(); ++index) {
     const MergeReply& reply = answers.replies[index];
-    add_page(candidates, end, reply.page, reply.state, reply.voted_epochs, /*is_own=*/false,
+    add_page(candidates, end, answers.get_page(reply), reply.state, reply.voted_epochs, /*is_own=*/false,
              index >= answers.first_represented_index.value_or(answers.replies.size()));
   }
   add_page(candidates, end, own_page, membership.state,

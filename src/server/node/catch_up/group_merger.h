@@ -39,6 +39,14 @@ class GroupMerger {
   [[nodiscard]] std::uint64_t get_failure_count() const { return failure_count_; }
 
  private:
+  static constexpr Duration kPageTimeout = 1s;
+
+  // The outcome of comparing the digests of whole groups.
+  struct Comparison {
+    std::optional<Epoch> settled_epoch;  // Set if the merge is done: the member has every record from before it.
+    std::vector<NodeId> log_sources;     // Set if the member differs from every source: those, longest log first.
+  };
+
   // One member's record of a key.
   struct Copy {
     const Record* record;
@@ -61,6 +69,7 @@ class GroupMerger {
     // From before the requests were sent: only then does the absence of a record mean that it was collected.
     Epoch tombstone_epoch = 0;
     Epoch purge_epoch = 0;
+    const RecordPage* equal_page = nullptr;  // If set, the page of the `replies` that have an equal digest.
 
     void add_member(MemberState state, VotedEpochs epochs);
 
@@ -69,6 +78,10 @@ class GroupMerger {
 
     // The sources that lack `version`, and have voted since it became outdated.
     [[nodiscard]] std::size_t count_opposing_sources(const Copies& copies, Version version) const;
+
+    [[nodiscard]] const RecordPage& get_page(const MergeReply& reply) const {
+      return reply.has_equal_digest && equal_page != nullptr ? *equal_page : reply.page;
+    }
 
     [[nodiscard]] bool has_equal_digests() const { return std::ranges::all_of(replies, &MergeReply::has_equal_digest); }
   };
@@ -79,10 +92,22 @@ class GroupMerger {
   static void add_page(Candidates& candidates, const std::optional<Bytes>& end, const RecordPage& page,
                        MemberState state, VotedEpochs voted_epochs, bool is_own, bool is_represented = false);
 
-  // These two yield the epoch before which the member now has every record. The first yields none unless the members
-  // differ only in keys that changed recently.
-  Task<Result<std::optional<Epoch>>> merge_recent_changes(Membership& membership);
+  // Merges if the members differ only in keys that changed recently. With `stops_if_behind`, it gives up early where a
+  // replay is cheaper.
+  Task<Result<Comparison>> merge_recent_changes(Membership& membership, bool stops_if_behind);
+
+  // Merge the keys in the logs of `sources`, until `merge_recent_changes` finds the member no longer behind.
+  Task<Result<Comparison>> replay_logs(Membership& membership, std::vector<NodeId> sources);
+  Task<Result<Comparison>> replay_log(Membership& membership, NodeId source);
+
+  // `keys` is sorted. A source that has exactly `expected_page` for them sends no records.
+  Task<Status> merge_keys(Membership& membership, std::vector<Bytes> keys, RecordPage expected_page);
+
+  // Yields the epoch before which the member now has every record.
   Task<Result<Epoch>> merge_pages(Membership& membership);
+
+  // Call when the digests of all `answers` are equal. `is_unchanged` means that this took no hints.
+  void release_change_log(Membership& membership, const Answers& answers, bool is_unchanged);
 
   Task<Status> catch_up(Membership& membership, MergeScope scope);
 
@@ -102,6 +127,10 @@ class GroupMerger {
   // Stores the newest record of each key before `end` that is not abandoned. Clears `answers.settled_epoch` if one is.
   Task<Status> apply_answers(Membership& membership, Answers& answers, Result<RecordPage> own_page,
                              std::optional<Bytes> end);
+
+  // The same for the keys that all pages cover. Yields the first key after those.
+  Task<Result<std::optional<Bytes>>> apply_pages(Membership& membership, Answers& answers, const RecordPage& equal_page,
+                                                 Result<RecordPage> own_page);
 
   Status stage_merge(RecordStore::Batch& batch, const Membership& membership, Answers& answers,
                      const RecordPage& own_page, const std::optional<Bytes>& end);
@@ -125,6 +154,7 @@ class GroupMerger {
   absl::btree_map<Version, TimePoint> abandon_times_;  // When the node's own records first looked abandoned.
   TimePoint turn_time_ = TimePoint::min();
   TimePoint urgent_turn_time_ = TimePoint::min();
+  std::size_t replay_count_ = 0;
   std::uint64_t failure_count_ = 0;
   TaskScope tasks_;
 };

@@ -21,6 +21,33 @@ MergeService::MergeService(NodeState node, const TombstonePurger& purger, VotedE
       [this](const ScanRecords& request, auto responder) { responder.send_result(answer_request(request)); });
   server.register_handler<CompareRecords>(
       [this](const CompareRecords& request, auto responder) { responder.send_result(answer_request(request)); });
+  server.register_handler<FetchRecords>(
+      [this](const FetchRecords& request, auto responder) { responder.send_result(answer_request(request)); });
+  server.register_handler<ListChanges>(
+      [this](const ListChanges& request, auto responder) { responder.send_result(list_changes(request)); });
+}
+
+// One log per group is enough. So the priority falls with the distance from the absent slot, and nodes that lack memory
+// truncate the logs of different groups.
+void MergeService::handle_map_change(const MapChanges& changes) {
+  if (!changes.is_replaced && changes.nodes.empty()) return;
+  const ClusterMap& map = node_.maps.get_map();
+  for (const auto& [group, membership] : node_.memberships.get_memberships()) {
+    for (std::uint8_t distance = 1; distance < kGroupSize; ++distance) {
+      if (map.nodes[map.groups[group].disks[(membership->slot + distance) % kGroupSize].node].up) continue;
+      node_.records.get_recent_changes().set_retention(membership->membership_interval, kGroupSize - distance);
+      break;
+    }
+  }
+}
+
+Result<ChangeList> MergeService::list_changes(const ListChanges& request) {
+  const auto source = find_source(request.group, request.group_epoch);
+  if (!source.ok()) return source.status();
+  RecentChanges::Chunk chunk = node_.records.get_recent_changes().read_chunk(source->first, request.cursor);
+  Result<RecordPage> page = node_.records.get_records(source->first, chunk.keys);
+  if (!page.ok()) return page.status();
+  return ChangeList{std::move(chunk.keys), std::move(*page), chunk.next_cursor};
 }
 
 Result<std::pair<MembershipInterval, MemberState>> MergeService::find_source(GroupId group_id, Epoch group_epoch) {
@@ -52,6 +79,8 @@ Result<MergeReply> MergeService::answer_request(const Request& request) {
       .shard_bytes = node_.records.get_usage().get_membership_interval_usage(membership_interval).shard_bytes,
       .voted_epochs = voted_epochs_.get_epochs(request.group, state),
       .tracks_substitutes = true};
+  const Membership* membership = node_.memberships.find_membership(request.group);
+  reply.is_catching_up = membership != nullptr && membership->is_catching_up;
   if (Status status = fill_reply(membership_interval, request, reply); !status.ok()) return status;
   return reply;
 }
@@ -70,13 +99,24 @@ Status MergeService::fill_reply(MembershipInterval membership_interval, const Sc
 Status MergeService::fill_reply(MembershipInterval membership_interval, const CompareRecords& request,
                                 MergeReply& reply) {
   if (!matches_digests(request, node_.records.compute_digest(membership_interval, request.keys))) {
-    reply.changed_keys = node_.records.get_recent_changes().list_keys(membership_interval, request.hint_count);
+    const RecentChanges& changes = node_.records.get_recent_changes();
+    reply.changed_keys = changes.list_keys(membership_interval, request.hint_count);
+    reply.change_log = {node_.config.id, changes.get_entry_count(membership_interval)};
     return absl::OkStatus();
   }
   Result<RecordPage> page = node_.records.get_records(membership_interval, request.keys);
   if (!page.ok()) return page.status();
   reply.has_equal_digest = !page->next_key;
   if (reply.has_equal_digest) reply.page = std::move(*page);
+  return absl::OkStatus();
+}
+
+Status MergeService::fill_reply(MembershipInterval membership_interval, const FetchRecords& request,
+                                MergeReply& reply) {
+  Result<RecordPage> page = node_.records.get_records(membership_interval, request.keys);
+  if (!page.ok()) return page.status();
+  reply.has_equal_digest = matches_digests(request, page->compute_digest());
+  if (!reply.has_equal_digest) reply.page = std::move(*page);
   return absl::OkStatus();
 }
 

@@ -13,7 +13,12 @@ class MergeService {
  public:
   MergeService(NodeState node, const TombstonePurger& purger, VotedEpochTable& voted_epochs, rpc::Server& server);
 
+  // Retains the logs of changed keys of the groups that have a member down. A merge with that member ends it.
+  void handle_map_change(const MapChanges& changes);
+
  private:
+  Result<ChangeList> list_changes(const ListChanges& request);
+
   template <typename Request>
   Result<MergeReply> answer_request(const Request& request);
 
@@ -23,6 +28,7 @@ class MergeService {
 
   Status fill_reply(MembershipInterval membership_interval, const ScanRecords& request, MergeReply& reply);
   Status fill_reply(MembershipInterval membership_interval, const CompareRecords& request, MergeReply& reply);
+  Status fill_reply(MembershipInterval membership_interval, const FetchRecords& request, MergeReply& reply);
 
   NodeState node_;
   const TombstonePurger& purger_;

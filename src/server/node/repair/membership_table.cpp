@@ -36,6 +36,7 @@ void MembershipTable::update_memberships(const MapChanges& changes, const std::v
   for (const auto& [id, membership] : memberships_) {
     read_group_state(*membership);
     if (std::max(membership->merged_epoch, membership->membership_interval.join_epoch) >= node_change_epoch_) continue;
+    if (affects_all_groups) membership->is_catching_up = true;
     // The voters of an earlier group epoch may have left or restarted, and then track no substitutes.
     if (affects_all_groups || !membership->has_tracking_voters || membership->merged_epoch < membership->group_epoch ||
         has_suspect_holder(maps_.get_map().groups[id], is_suspect)) {

@@ -78,6 +78,10 @@ struct Membership {
   std::size_t requested_merge_count = 0;  // Merges for `needs_merge` that have not finished.
   TimePoint merge_failure_time = kNever;  // Since when those merges have failed.
 
+  // The member may have missed many commits, and is about to merge them. The others wait for that instead of scanning.
+  bool is_catching_up = false;
+  TimePoint catch_up_failure_time = kNever;  // Since when its merges have failed meanwhile.
+
   // The keys of the commits with `is_last_vote` since the running merge began.
   absl::btree_set<Bytes> voted_keys;
   bool has_set_fence = false;
