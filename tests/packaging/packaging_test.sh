@@ -41,7 +41,7 @@ check_units() {
 
 check_example_configs() {
   cp -r root/usr/share/tierq/examples config
-  for name in secret admin-token; do "$tierq" secret generate "config/$name"; done
+  for name in secret admin-token monitoring-token; do "$tierq" secret generate "config/$name"; done
   mkdir config/etcd
   openssl req -x509 -newkey ed25519 -noenc -subj /CN=test -keyout config/host.key -out config/host.pem
   cp config/host.{key,pem} config/etcd

@@ -6,7 +6,7 @@ add_test(NAME Monitoring.PrometheusConfig
 set_tests_properties(Monitoring.AlertRules Monitoring.PrometheusConfig PROPERTIES LABELS monitoring)
 
 # Debian's interpreter is the one that has Debian's boto3 and selenium.
-foreach(name endpoints dashboard)
+foreach(name endpoints dashboard prometheus)
   add_test(NAME Monitoring.${name} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/test_${name}.py)
   set_tests_properties(Monitoring.${name} PROPERTIES LABELS monitoring PROCESSORS 2
     ENVIRONMENT "TIERQ_PROGRAM=${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/tierq;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests")

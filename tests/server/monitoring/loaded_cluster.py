@@ -3,6 +3,8 @@ import http.client
 import json
 import os
 import pathlib
+import select
+import signal
 import ssl
 import subprocess
 import tempfile
@@ -47,10 +49,12 @@ def fetch_url(url, token=None, method="GET", ca_file=None):
 
 
 class LoadedClusterTest(unittest.TestCase):
+    config = CONFIG
+
     @classmethod
     def setUpClass(cls):
         cls.directory = pathlib.Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
-        (cls.directory / "cluster.toml").write_text(CONFIG)
+        (cls.directory / "cluster.toml").write_text(cls.config)
         cls.addClassCleanup(cls.run_tierq, "cluster", "down")
         cls.startup_output = cls.run_tierq("cluster", "up", "--config", cls.directory / "cluster.toml").stdout
         cls.processes = {process["id"]: process for process in cls.read_json("cluster", "list")}
@@ -67,6 +71,11 @@ class LoadedClusterTest(unittest.TestCase):
     @classmethod
     def read_json(cls, *arguments):
         return json.loads(cls.run_tierq(*arguments, "--json").stdout)
+
+    def stop_process(self, process_id):
+        with open(os.pidfd_open(self.processes[process_id]["pid"])) as descriptor:
+            signal.pidfd_send_signal(descriptor.fileno(), signal.SIGKILL)
+            self.assertTrue(select.select([descriptor], [], [], TIMEOUT_SECONDS)[0])
 
     @classmethod
     def start_tenant(cls, name, policy, reader_count):
