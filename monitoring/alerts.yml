@@ -30,6 +30,13 @@ groups:
         annotations:
           summary: "{{ $value }} disks are {{ $labels.state }}"
 
+      - alert: TierqDisksFilling
+        expr: min(tierq_cluster_full_in_seconds) < 30 * 86400
+        for: 6h
+        labels: {severity: warning, promise: answered}
+        annotations:
+          summary: "The first node is full in {{ $value | humanizeDuration }}"
+
       - alert: TierqRequestsFailing
         expr: |
           sum by (instance) (rate(tierq_gateway_requests_total{outcome="server_error"}[5m]))

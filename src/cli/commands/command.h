@@ -30,6 +30,8 @@ void add_status_command(CLI::App& program);
 void add_top_command(CLI::App& program);
 void add_tenant_commands(CLI::App& program);
 void add_rebalance_commands(CLI::App& program);
+void add_rollout_command(CLI::App& program);
+void add_plan_command(CLI::App& program);
 void add_repair_commands(CLI::App& program);
 void add_recovery_commands(CLI::App& program);
 void add_upgrade_commands(CLI::App& program);

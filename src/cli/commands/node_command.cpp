@@ -6,6 +6,7 @@
 #include "cli/commands/import_command.h"
 #include "cli/commands/output.h"
 #include "cli/commands/role_command.h"
+#include "control/client/rollout_messages.h"
 
 namespace tierq::cli {
 namespace {
@@ -125,6 +126,36 @@ void add_maintenance_command(CLI::App& group) {
                    [options](AdminClient& admin, bool json) { return set_maintenance(admin, json, *options); });
 }
 
+Task<Status> check_stop(AdminClient& admin, bool json, std::vector<std::string> id_texts) {
+  std::vector<NodeId> nodes;
+  for (const std::string& text : id_texts) {
+    const Result<NodeId> id = parse_node_id(text);
+    if (!id.ok()) co_return id.status();
+    nodes.push_back(*id);
+  }
+  const Result<StopVerdict> verdict = co_await admin.check_stop(nodes);
+  if (!verdict.ok()) co_return verdict.status();
+  const bool is_safe = verdict->obstacle.empty();
+  if (json) {
+    print_json({{"ok_to_stop", is_safe},
+                {"obstacle", is_safe ? Json() : Json(verdict->obstacle)},
+                {"affected_groups", verdict->affected_group_count},
+                {"blocked_groups", verdict->blocked_group_count},
+                {"stoppable_nodes", verdict->stoppable_nodes}});
+  } else if (is_safe) {
+    fmt::print("OK to stop: all {} affected groups keep their reads and writes.\n", verdict->affected_group_count);
+  }
+  co_return is_safe ? absl::OkStatus() : absl::FailedPreconditionError("not OK to stop: " + verdict->obstacle);
+}
+
+void add_stop_check_command(CLI::App& group) {
+  const auto ids = std::make_shared<std::vector<std::string>>();
+  CLI::App& command =
+      *group.add_subcommand("ok-to-stop", "Exit with code 1 unless the nodes can stop without an outage");
+  command.add_option("ID", *ids, "The nodes' ids")->required();
+  set_admin_action(command, [ids](AdminClient& admin, bool json) { return check_stop(admin, json, *ids); });
+}
+
 Task<Status> set_rebalance_paused(AdminClient& admin, bool json, bool paused) {
   const Status status = co_await admin.set_rebalance_paused(paused);
   if (!status.ok()) co_return status;
@@ -154,6 +185,7 @@ void add_node_commands(CLI::App& program) {
   add_change_command(group, "declare-lost", "Stop waiting for a node that is down and will not return",
                      NodeAction::kDeclareLost, "declared lost");
   add_maintenance_command(group);
+  add_stop_check_command(group);
   add_adopt_command(group);
   add_import_command(group);
   add_change_command(group, "remove", "Forget a stopped node that holds no data", NodeAction::kRemove, "removed");

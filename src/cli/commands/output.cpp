@@ -34,4 +34,10 @@ std::string format_byte_count(double byte_count) {
   return fmt::format("{:.3g} {}", byte_count, kUnits.at(index));
 }
 
+std::string format_interval(Duration duration) {
+  const auto seconds = std::chrono::ceil<std::chrono::seconds>(duration).count();
+  if (seconds < 120) return fmt::format("{} s", seconds);
+  return seconds < 7200 ? fmt::format("{} min", seconds / 60) : fmt::format("{:.1f} h", to_seconds(duration) / 3600);
+}
+
 }  // namespace tierq::cli

@@ -19,4 +19,7 @@ void print_table(std::vector<Row> rows);
 // Three significant digits and a decimal unit, such as "1.25 GB".
 std::string format_byte_count(double byte_count);
 
+// Rounded to a unit that suits it, such as "25 min".
+std::string format_interval(Duration duration);
+
 }  // namespace tierq::cli

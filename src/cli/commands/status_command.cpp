@@ -16,16 +16,10 @@ std::string format_redundancy(const ClusterStatus& status) {
   return text;
 }
 
-std::string format_duration(Duration duration) {
-  const auto seconds = std::chrono::ceil<std::chrono::seconds>(duration).count();
-  if (seconds < 120) return fmt::format("{} s", seconds);
-  return seconds < 7200 ? fmt::format("{} min", seconds / 60) : fmt::format("{:.1f} h", to_seconds(duration) / 3600);
-}
-
 std::string format_progress(std::uint64_t backlog_bytes, std::optional<double> rate, std::optional<Duration> eta) {
   return fmt::format("{} left{}{}", format_byte_count(backlog_bytes),
                      rate ? fmt::format(" at {}/s", format_byte_count(*rate)) : "",
-                     eta ? ", done in " + format_duration(*eta) : "");
+                     eta ? ", done in " + format_interval(*eta) : "");
 }
 
 std::string format_repair(const ClusterStatus& status) {
@@ -44,7 +38,7 @@ std::string format_rebalance(const ClusterStatus& status) {
 
 std::string format_scrub(const ClusterStatus& status) {
   if (!status.verification_age) return "not known yet";
-  return "every shard was written or verified in the last " + format_duration(*status.verification_age);
+  return "every shard was written or verified in the last " + format_interval(*status.verification_age);
 }
 
 std::string format_capacity(const ClusterStatus& status) {
@@ -60,6 +54,14 @@ std::string format_storage(const ClusterStatus& status) {
   return fmt::format("{} in {} objects; {} used, {} free", format_byte_count(status.storage->byte_count),
                      status.storage->object_count, format_byte_count(status.storage->shard_bytes),
                      format_byte_count(status.free_bytes));
+}
+
+std::string format_growth(const ClusterStatus& status) {
+  if (!status.growth_bytes_per_second) return "not known until the leader has measured for 10 min";
+  if (!status.days_until_full) return "none";
+  return fmt::format("{} per day; the first node is full in {:.{}f} days",
+                     format_byte_count(*status.growth_bytes_per_second * to_seconds(24h)), *status.days_until_full,
+                     *status.days_until_full < 10 ? 1 : 0);
 }
 
 std::string format_reservations(const ClusterStatus& status) {
@@ -106,12 +108,14 @@ std::vector<Row> tabulate_status(const ClusterStatus& status) {
       {"Headroom", monitoring::format_headroom(status)},
       {"Tenants", std::to_string(status.tenant_count)},
       {"Storage", format_storage(status)},
+      {"Growth", format_growth(status)},
       {"Redundancy", format_redundancy(status)},
       {"Repair", format_repair(status)},
       {"Rebalance", format_rebalance(status)},
       {"Upgrade", format_upgrade(status.get_upgrade())},
       {"Scrub", format_scrub(status)},
       {"Leader", fmt::format("{}, epoch {}", status.leader_address, status.epoch)}};
+  if (status.rollout) rows.push_back({"Rollout", monitoring::format_rollout(*status.rollout)});
   add_disk_row(rows, "Slow disks", status.slow_disks);
   add_disk_row(rows, "Full disks", status.full_disks);
   add_disk_row(rows, "Failed disks", status.failed_disks);

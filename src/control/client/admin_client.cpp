@@ -9,6 +9,7 @@
 #include "control/client/messages.h"
 #include "control/client/monitoring_messages.h"
 #include "control/client/recovery_messages.h"
+#include "control/client/rollout_messages.h"
 #include "control/client/upgrade_messages.h"
 
 namespace tierq {
@@ -204,6 +205,19 @@ Task<Result<RecoveryResult>> AdminClient::recover_state(Bytes backup, bool allow
 
 Task<Status> AdminClient::adopt_node(NodeId node) {
   co_return (co_await call_leader(control::AdoptNode{node})).status();
+}
+
+Task<Result<StopVerdict>> AdminClient::check_stop(std::vector<NodeId> nodes) {
+  control::CheckStop request{std::move(nodes)};
+  Result<StopVerdict> verdict = co_await call_leader(std::move(request));
+  if (absl::IsUnimplemented(verdict.status()))
+    co_return absl::UnimplementedError("the leading controller runs an earlier release: upgrade the controllers first");
+  co_return verdict;
+}
+
+Task<Status> AdminClient::report_rollout(RolloutProgress progress) {
+  control::ReportRollout request{std::move(progress)};
+  co_return (co_await call_leader(std::move(request))).status();
 }
 
 Task<Status> AdminClient::set_rebalance_paused(bool paused) {

@@ -14,6 +14,7 @@
 namespace tierq {
 
 class ControllerLink;
+struct StopVerdict;
 
 enum class NodeAction : std::uint8_t {
   kDrain,        // Moves the node's slots to other nodes.
@@ -76,8 +77,11 @@ class AdminClient {
   Task<Status> change_node(NodeId node, NodeAction action);
 
   // Delays the repair of `node` until it has been down for `max_downtime`, each time. No value ends the maintenance.
-  // Fails with kFailedPrecondition if a group would have three members that are down or in maintenance.
+  // Fails with kFailedPrecondition if `check_stop` would find an obstacle.
   Task<Status> set_maintenance(NodeId node, std::optional<Duration> max_downtime);
+
+  Task<Result<StopVerdict>> check_stop(std::vector<NodeId> nodes);
+  Task<Status> report_rollout(RolloutProgress progress);
 
   // A pause stops new moves, except those of repair and draining.
   Task<Status> set_rebalance_paused(bool paused);

@@ -50,6 +50,20 @@ struct UpgradeStatus {
   std::vector<std::string> blockers;  // Each names a running process that a finalized cluster would refuse, and why.
 };
 
+enum class RolloutPhase : std::uint8_t { kRunning, kStopped, kFinished, kMaxValue = kFinished };
+
+struct RolloutProgress {
+  static constexpr Duration kReportInterval = 1s;
+
+  RolloutPhase phase = RolloutPhase::kRunning;
+  std::uint32_t finished_node_count = 0;
+  std::uint32_t node_count = 0;
+  std::string domain;    // Such as `rack "r3"`. Empty before the first and after the last.
+  std::string activity;  // What the rollout does or waits for, or why it has stopped.
+
+  friend bool operator==(const RolloutProgress&, const RolloutProgress&) = default;
+};
+
 // Rates are in I/O units per second, and byte counts are modeled bytes.
 struct ClusterStatus {
   std::string leader_address;
@@ -129,6 +143,12 @@ struct ClusterStatus {
   [[nodiscard]] std::string_view get_state_name() const { return is_degraded ? "degraded" : "ok"; }
 
   std::vector<std::string> refused_volumes;  // Each names a node whose volume is of another history.
+
+  std::optional<RolloutProgress> rollout;  // Of one that runs, or has ended recently.
+
+  // Of the shards, by the samples of this leader. No value during its first minutes.
+  std::optional<double> growth_bytes_per_second;
+  std::optional<double> days_until_full;  // Of the first node to fill up. No value without growth.
 };
 
 struct NodeStatus {

@@ -82,6 +82,13 @@ struct ClusterTraffic {
   std::array<Traffic, qos::kTierCount> tiers{};
 };
 
+struct DiskOverview {
+  bool is_failed = false;
+  bool is_full = false;
+  bool is_slow = false;
+  float relative_speed = 1;
+};
+
 struct NodeOverview {
   NodeId id = 0;
   bool is_up = false;
@@ -93,6 +100,10 @@ struct NodeOverview {
   std::uint64_t repair_backlog_bytes = 0;
   std::optional<std::uint64_t> used_bytes;
   std::optional<std::uint64_t> free_bytes;
+  std::string rack;
+  std::string zone;
+  bool is_in_maintenance = false;
+  std::vector<DiskOverview> disks;
 };
 
 struct HistorySample {

@@ -15,6 +15,9 @@ namespace tierq {
 // A record is committed on seven of a group's nine members.
 inline constexpr std::size_t kMaxAbsentMemberCount = 2;
 
+// A write is acknowledged with its shards on this many nodes.
+inline constexpr std::size_t kMinWriteNodeCount = kDataShardCount + kMaxAbsentMemberCount;
+
 // What the nodes have reported beyond the map.
 class MemberReports {
  public:

@@ -10,6 +10,7 @@
 #include "server/controller/log/feed_server.h"
 #include "server/controller/log/poll_queue.h"
 #include "server/controller/log/term_runner.h"
+#include "server/controller/membership/stop_check.h"
 #include "server/controller/membership/upgrade_tracker.h"
 #include "server/controller/tenants/service_store.h"
 
@@ -65,6 +66,7 @@ class ControllerProcess final : public Controller {
     register_admin_handlers();
     register_monitoring_handlers();
     register_upgrade_handlers();
+    register_rollout_handlers();
     terms_.start_terms();
     scope_.spawn(maintain_service_record());
     return absl::OkStatus();
@@ -368,6 +370,24 @@ class ControllerProcess final : public Controller {
     register_leader_handler<control::SetMaintenance>(admin, queue_change);
     register_leader_handler<control::PauseRebalance>(admin, queue_change);
     register_leader_handler<control::ChangeRepairSettings>(admin, queue_change);
+  }
+
+  void register_rollout_handlers() {
+    register_leader_handler<control::CheckStop>(rpc::Access::kAdmin, [this](auto request, auto responder) {
+      get_leader().get_confirmer().add_request([this, request, responder](std::uint32_t silent_node_count) {
+        Result<StopVerdict> verdict =
+            check_stop(get_map(), get_leader().get_maps().get_reports(), state_.get_maintenance(), request.nodes);
+        // The client repeats the request until the map shows whether those nodes are down.
+        if (verdict.ok() && verdict->obstacle.empty() && silent_node_count > 0)
+          verdict =
+              absl::UnavailableError(fmt::format("{} of the nodes that are up sent no heartbeat", silent_node_count));
+        responder.send_result(verdict);
+      });
+    });
+    register_leader_handler<control::ReportRollout>(rpc::Access::kAdmin, [this](auto request, const auto& responder) {
+      get_leader().get_activity().store_rollout(std::move(request.progress));
+      responder.send_reply({});
+    });
   }
 
   void register_upgrade_handlers() {

@@ -4,6 +4,7 @@
 
 #include "control/placement/group_quorum.h"
 #include "server/controller/membership/membership.h"
+#include "server/controller/membership/stop_check.h"
 
 namespace tierq {
 namespace {
@@ -120,9 +121,13 @@ Result<StateChange> Leader::plan_change(const control::ChangeNode& request) {
 Result<StateChange> Leader::plan_change(const control::SetMaintenance& request) const {
   if (request.max_downtime.value_or(0s) < 0s) return absl::InvalidArgumentError("max_downtime must not be negative");
   const MaintenanceTable& table = state_.get_maintenance();
-  Status status = check_node_exists(state_.get_map(), request.node);
-  if (status.ok() && request.max_downtime) status = table.check_quorums(state_.get_map(), request.node);
-  if (!status.ok()) return status;
+  if (Status status = check_node_exists(state_.get_map(), request.node); !status.ok()) return status;
+  if (request.max_downtime) {
+    const Result<StopVerdict> verdict = check_stop(maps_.get_map(), maps_.get_reports(), table, {request.node});
+    if (!verdict.ok()) return verdict.status();
+    if (!verdict->obstacle.empty())
+      return absl::FailedPreconditionError(fmt::format("node {} must not stop: {}", request.node, verdict->obstacle));
+  }
   return StateChange{.request_id = request.request_id,
                      .maintenance = table.replace_entry(request.node, request.max_downtime)};
 }

@@ -69,6 +69,8 @@ void describe_space(const Overview& overview, MetricSet& metrics) {
     metrics.add_gauge("cluster_used_bytes", "The size of their shards.").add_value(usage->shard_bytes);
     metrics.add_gauge("cluster_free_bytes", "The free space of the live nodes.").add_value(overview.status.free_bytes);
   }
+  metrics.add_gauge("cluster_full_in_seconds", "Until the first node is full. Infinite without a measured growth.")
+      .add_value(overview.status.days_until_full.value_or(std::numeric_limits<double>::infinity()) * to_seconds(24h));
   const auto used = metrics.add_gauge("cluster_node_used_bytes", "The size of a node's shards.");
   const auto free = metrics.add_gauge("cluster_node_free_bytes", "The free space of a node's file system.");
   for (const NodeOverview& node : overview.nodes) {

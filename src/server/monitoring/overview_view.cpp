@@ -44,9 +44,22 @@ Json describe_tenant(const TenantOverview& tenant) {
   return result;
 }
 
+std::string_view get_disk_state(const DiskOverview& disk) {
+  if (disk.is_failed) return "failed";
+  if (disk.is_full) return "full";
+  return disk.is_slow ? "slow" : "ok";
+}
+
 Json describe_node(const NodeOverview& node) {
+  Json disks = Json::array();
+  for (const DiskOverview& disk : node.disks)
+    disks.push_back({{"state", get_disk_state(disk)}, {"speed", std::round(100.0 * disk.relative_speed) / 100}});
   return {{"id", node.id},
           {"state", node.is_up ? (node.is_draining ? "draining" : "up") : (node.is_out ? "out" : "down")},
+          {"rack", node.rack},
+          {"zone", node.zone},
+          {"maintenance", node.is_in_maintenance},
+          {"disks", disks},
           {"disk_time", describe_values(kIoClassNames, node.disk_fractions)},
           {"queued", node.queued_count},
           {"impaired_disks", node.impaired_disk_count},

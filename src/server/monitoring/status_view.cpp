@@ -111,6 +111,20 @@ std::string format_headroom(const ClusterStatus& status) {
                      rack->worst_rack, std::ceil(100.0 * rack->blocked_group_count / status.group_count));
 }
 
+Json describe_rollout(const RolloutProgress& progress) {
+  constexpr std::array<std::string_view, 3> kPhaseNames = {"running", "stopped", "finished"};
+  return {{"phase", kPhaseNames.at(static_cast<std::size_t>(progress.phase))},
+          {"finished_nodes", progress.finished_node_count},
+          {"nodes", progress.node_count},
+          {"domain", progress.domain},
+          {"activity", progress.activity}};
+}
+
+std::string format_rollout(const RolloutProgress& progress) {
+  return fmt::format("{} of {} nodes done; {}{}{}", progress.finished_node_count, progress.node_count, progress.domain,
+                     progress.domain.empty() ? "" : ": ", progress.activity);
+}
+
 Json describe_storage(const std::optional<StorageUsage>& usage) {
   if (!usage) return nullptr;
   return {{"objects", usage->object_count}, {"bytes", usage->byte_count}, {"used_bytes", usage->shard_bytes}};
@@ -118,7 +132,11 @@ Json describe_storage(const std::optional<StorageUsage>& usage) {
 
 Json describe_status(const ClusterStatus& status) {
   Json storage = describe_storage(status.storage);
-  if (status.storage) storage["free_bytes"] = status.free_bytes;
+  if (status.storage) {
+    storage["free_bytes"] = status.free_bytes;
+    storage["growth_bytes_per_second"] = to_json_or_null(status.growth_bytes_per_second);
+    storage["days_until_full"] = to_json_or_null(status.days_until_full);
+  }
   Json slow_disks = Json::array();
   for (const SlowDisk& slow : status.slow_disks) {
     slow_disks.push_back(describe_disk(slow.disk));
@@ -171,6 +189,7 @@ Json describe_status(const ClusterStatus& status) {
       {"scrub",
        {{"oldest_verification_seconds", describe_seconds(status.verification_age)},
         {"overdue_nodes", status.scrub_overdue_node_count}}},
+      {"rollout", status.rollout ? describe_rollout(*status.rollout) : Json()},
       {"slow_disks", slow_disks},
       {"full_disks", describe_disks(status.full_disks)},
       {"failed_disks", describe_disks(status.failed_disks)}};

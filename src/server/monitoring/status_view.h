@@ -31,6 +31,9 @@ std::string_view explain_idle_repair(const ClusterStatus& status);
 Json describe_headroom(const ClusterStatus& status);
 std::string format_headroom(const ClusterStatus& status);
 
+Json describe_rollout(const RolloutProgress& progress);
+std::string format_rollout(const RolloutProgress& progress);
+
 Json describe_storage(const std::optional<StorageUsage>& usage);
 Json describe_status(const ClusterStatus& status);
 

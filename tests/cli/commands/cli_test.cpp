@@ -1,4 +1,5 @@
 // Runs the program as a user would, against clusters of real processes.
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
@@ -330,6 +331,58 @@ TEST_F(CliTest, AppliesATenantFileAndAdministersNodes) {
   EXPECT_TRUE(run_for_json("tierq node list")[2]["maintenance"].is_null());
   EXPECT_EQ(run_for_json("tierq rebalance pause")["paused"], true);
   EXPECT_EQ(run_for_json("tierq config check gateway \"$DIR/gateway-0/config.toml\"")["valid"], true);
+}
+
+TEST_F(CliTest, RolloutStopsAndResumesAndPassesLabelsAsText) {
+  ASSERT_EQ(run_script("tierq cluster up --directory \"$DIR\" --nodes 11 --gateways 1 --config small.toml"), 0)
+      << output;
+  const auto run_tierq = [&](const std::string& arguments) {
+    return run_script(R"(export DIR; tierq )" + arguments + R"( --directory "$DIR")");
+  };
+  EXPECT_EQ(run_for_json("tierq node ok-to-stop 0 node-1")["ok_to_stop"], true);
+  EXPECT_EQ(run_tierq("node ok-to-stop 0 1 2"), 1);
+  EXPECT_THAT(output, HasSubstr("would lack the votes of 3 members"));
+  EXPECT_EQ(run_tierq("node ok-to-stop x"), 2);
+
+  // Node 0 runs outside the local cluster for a while, because that sets no such label.
+  const std::string label = "$(touch injected); `touch injected`";
+  const std::filesystem::path config_path = directory.get_path() / "it's a cluster/node-0/config.toml";
+  const std::filesystem::path labeled_path = config_path.parent_path() / "labeled.toml";
+  const std::string config = absl::StrReplaceAll(*config::read_file(config_path, kMiB), {{"\nrack =", "\n# rack ="}});
+  ASSERT_TRUE(config::write_private_file(labeled_path, "rack = '" + label + "'\n" + config).ok());
+  const nlohmann::json process = list_running_processes().at("node-0");
+  ASSERT_EQ(run_script(fmt::format("kill {0}; while grep -qs '^State:.[^Z]' /proc/{0}/status; do sleep 0.1; done",
+                                   process["pid"].dump())),
+            0);
+  Process node = *Process::spawn({.arguments = {TIERQ_PROGRAM, "node", "--config", labeled_path},
+                                  .log_file = directory.get_path() / "node.log",
+                                  .die_with_parent = true});
+  ASSERT_EQ(run_script(R"(until tierq node list --directory "$DIR" | grep -q touch; do sleep 0.1; done)"), 0);
+  EXPECT_EQ(run_tierq(R"(rollout --exec 'echo "$TIERQ_NODE_ID $TIERQ_NODE_HOST" $TIERQ_NODE_RACK; exit 7')"), 1);
+  EXPECT_THAT(output, HasSubstr("the command for node 0 exited with code 7"));
+  EXPECT_EQ(*config::read_file(directory.get_path() / "tierq-rollout/node-0.log", kKiB), "0 127.0.0.1 " + label + "\n");
+  EXPECT_FALSE(std::filesystem::exists(directory.get_path() / "injected"));
+  node.send_signal(SIGTERM);
+  ASSERT_TRUE(node.wait_for_exit(1min));
+  ASSERT_EQ(run_tierq("cluster restart node-0"), 0) << output;
+
+  const std::string rollout = R"(rollout --exec '! grep -qsx $TIERQ_NODE_ID broken && echo $TIERQ_NODE_ID >> done &&
+                                 tierq cluster restart --directory "$DIR" node-$TIERQ_NODE_ID')";
+  EXPECT_EQ(run_tierq(rollout), 2);
+  EXPECT_THAT(output, HasSubstr("pass --resume"));
+  write_file("broken", "2");
+  EXPECT_EQ(run_tierq(rollout + " --resume"), 1);
+  EXPECT_EQ(run_for_json("tierq status")["rollout"]["finished_nodes"], 2);
+  write_file("broken", "");
+  EXPECT_EQ(run_tierq(rollout + " --resume"), 0) << output;
+  EXPECT_THAT(output, HasSubstr("11 of 11 nodes done; finished"));
+  EXPECT_EQ(run_script("seq 0 10 | cmp - done"), 0) << output;
+  EXPECT_EQ(run_tierq(rollout + " --resume"), 2);
+
+  EXPECT_EQ(run_for_json("tierq plan --lose 0 node-1")["groups"]["unwritable"], 0);
+  EXPECT_GT(run_for_json("tierq plan --lose 0 1 node:2")["groups"]["unwritable"], 0);
+  EXPECT_EQ(run_tierq("plan --add 2"), 0) << output;
+  EXPECT_EQ(run_tierq("plan --lose rack-1"), 2);
 }
 
 TEST_F(CliTest, DeclaresOnlyAStoppedNodeLost) {

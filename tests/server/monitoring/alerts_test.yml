@@ -37,6 +37,18 @@ tests:
           - exp_labels: {severity: warning, promise: saved, state: failed}
             exp_annotations: {summary: 2 disks are failed}
 
+  - name: space
+    interval: 1m
+    input_series:
+      - {series: tierq_cluster_full_in_seconds, values: 2678400x400 864000x400}
+    alert_rule_test:
+      - {eval_time: 399m, alertname: TierqDisksFilling}
+      - eval_time: 780m
+        alertname: TierqDisksFilling
+        exp_alerts:
+          - exp_labels: {severity: warning, promise: answered}
+            exp_annotations: {summary: The first node is full in 10d 0h 0m 0s}
+
   - name: answered
     interval: 1m
     input_series:

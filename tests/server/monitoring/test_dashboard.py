@@ -2,10 +2,11 @@
 import os
 import re
 import signal
+import subprocess
 import unittest
 
 from browser import start_browser
-from loaded_cluster import LoadedClusterTest, wait_until
+from loaded_cluster import CONFIG, PROGRAM, LoadedClusterTest, wait_until
 
 # The controller refuses such a name, so the test substitutes it in the reply.
 MARKUP = "<img src=x><b>web</b>"
@@ -17,9 +18,19 @@ RENAME_SCRIPT = """
       return overview;
     };
     window.replacementName = arguments[0];"""
+FAIL_DISK_SCRIPT = """
+    const parse = Response.prototype.json;
+    const rack = arguments[0];
+    Response.prototype.json = async function() {
+      const overview = await parse.call(this);
+      Object.assign(overview.nodes[5], {rack, disks: [{state: 'failed', speed: 1}, {state: 'slow', speed: 0.25}]});
+      return overview;
+    };"""
 
 
 class DashboardTest(LoadedClusterTest):
+    config = CONFIG + "racks = 5\n"
+
     def get_texts(self, selector):
         """The rendered text of the visible matches, read in one step because updates replace elements."""
         return self.browser.execute_script(
@@ -31,6 +42,22 @@ class DashboardTest(LoadedClusterTest):
 
     def type_text(self, element_id, text):
         self.browser.find_element("id", element_id).send_keys(text)
+
+    def check_rollout(self):
+        """The command waits until the test closes a FIFO, and then fails."""
+        gate = self.directory / "gate"
+        os.mkfifo(gate)
+        self.assertEqual(self.get_texts("#rollout"), [])
+        command = [PROGRAM, "rollout", "--directory", self.directory, "--state-directory", self.directory / "rollout",
+                   "--by", "node", "--exec", 'cat "$GATE"; exit 3']
+        with subprocess.Popen(command, env=os.environ | {"GATE": str(gate)}) as rollout:
+            with open(gate, "w"):
+                self.wait_for_text("#rollout", "0 of 11 nodes done; node 0: restarting node 0")
+                wait_until(lambda: self.get_texts("#racks .maintenance") == ["0"])
+            self.assertEqual(rollout.wait(), 1)
+        self.wait_for_text("#rollout-phase", "stopped")
+        self.wait_for_text("#rollout-text", "exited with code 3")
+        wait_until(lambda: self.get_texts("#racks .maintenance") == [])
 
     def test_follows_the_cluster(self):
         url = self.processes["controller-0"]["monitoring_url"] + "/"
@@ -54,6 +81,10 @@ class DashboardTest(LoadedClusterTest):
         wait_until(lambda: re.search(r"gold [\d.]+ m?s", self.get_texts("#latency-legend li")[0]))
         self.assertEqual(len(self.get_texts("#disk-chart path")), 6)
         self.assertEqual(self.get_texts("#nodes div"), [str(node) for node in range(11)])
+        self.assertEqual([text.split(",")[0] for text in self.get_texts("#racks h3")],
+                         ["rack-0 3 of 3 up"] + [f"rack-{rack} 2 of 2 up" for rack in range(1, 5)])
+        self.assertEqual(self.get_texts("#racks .rack:first-child .blocks div"), ["0", "5", "10"])
+        self.check_rollout()
         self.assertNotRegex(self.browser.page_source, "NaN|undefined")
 
         self.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
@@ -67,7 +98,12 @@ class DashboardTest(LoadedClusterTest):
         self.assertLess(self.browser.find_element("css selector", "#tenants .cause .badge").rect["x"], 300)
         self.wait_for_text("#nodes .out", "3")
         self.wait_for_text("#problems", "1 node out")
+        self.wait_for_text("#racks h3", "rack-3 1 of 2 up")
         self.assertEqual(self.run_tierq("status", "--check", check=False).returncode, 1)
+
+        self.browser.execute_script(FAIL_DISK_SCRIPT, MARKUP)
+        self.wait_for_text("#disk-text", "node 5 disk 0 failed, node 5 disk 1 at 25% speed")
+        self.wait_for_text("#racks h3", MARKUP)
 
         self.browser.execute_script(RENAME_SCRIPT, MARKUP)
         self.type_text("filter", "we")

@@ -15,6 +15,11 @@ constexpr std::uint64_t kWarmUpSampleCount = 2;
 constexpr Duration kMinStatusLifetime = 500ms;
 constexpr Duration kStatusLifetimePerGroup = 10us;
 
+// How long the status shows a rollout after its last report, and when it takes a running one for interrupted.
+constexpr Duration kRolloutLifetime = 1h;
+constexpr Duration kRolloutTimeout = 30 * RolloutProgress::kReportInterval;
+constexpr std::size_t kMaxRolloutTextSize = 1024;
+
 struct TenantRow {
   const Tenant* tenant;
   const TenantActivity* activity;
@@ -64,7 +69,42 @@ ClusterStatus ActivityMonitor::make_status() const {
   if (status.is_degraded) status.scarce_resources.emplace_back(kDiskTime);
   shortages_.describe_shortages(status, runtime_.now());
   if (usage_.get_gateway_count() > 0 || is_activity_measured()) status.gateway_count = usage_.get_gateway_count();
+  describe_rollout(status);
+  describe_growth(status);
   return status;
+}
+
+void ActivityMonitor::store_rollout(RolloutProgress progress) {
+  for (std::string* text : {&progress.domain, &progress.activity})
+    text->resize(std::min(text->size(), kMaxRolloutTextSize));
+  rollout_ = std::move(progress);
+  rollout_time_ = runtime_.now();
+}
+
+void ActivityMonitor::describe_rollout(ClusterStatus& status) const {
+  const Duration age = runtime_.now() - rollout_time_;
+  if (!rollout_ || age >= kRolloutLifetime) return;
+  status.rollout = rollout_;
+  if (rollout_->phase != RolloutPhase::kRunning || age < kRolloutTimeout) return;
+  status.rollout->phase = RolloutPhase::kStopped;
+  status.rollout->activity = "stopped: `tierq rollout` no longer reports";
+}
+
+// A node gets the part of the growth that it has of the shards.
+void ActivityMonitor::describe_growth(ClusterStatus& status) const {
+  status.growth_bytes_per_second = growth_.get_bytes_per_second();
+  const double rate = status.growth_bytes_per_second.value_or(0);
+  if (rate <= 0 || !status.storage) return;
+  for (std::size_t index = 0; index < map_.nodes.size(); ++index) {
+    const auto id = static_cast<NodeId>(index);
+    const std::uint64_t used_bytes = health_.get_storage().get_used_bytes(id).value_or(0);
+    if (used_bytes == 0 || map_.nodes[id].draining) continue;
+    const double share =
+        static_cast<double>(used_bytes) / static_cast<double>(std::max<std::int64_t>(status.storage->shard_bytes, 1));
+    const double days =
+        static_cast<double>(health_.get_storage().get_free_bytes(id).value_or(0)) / (share * rate * to_seconds(24h));
+    status.days_until_full = std::min(days, status.days_until_full.value_or(days));
+  }
 }
 
 void ActivityMonitor::take_sample(TimePoint now) {
@@ -73,6 +113,8 @@ void ActivityMonitor::take_sample(TimePoint now) {
   if (sample_count_++ <= kWarmUpSampleCount) history_.clear();
   usage_.expire_gateways(now);
   shortages_.take_sample(usage_, health_.get_capacity(), now);
+  if (const auto storage = health_.get_storage().estimate_cluster_usage())
+    growth_.record_total(storage->shard_bytes, now);
   HistorySample sample = sample_nodes();
   sample.tiers = usage_.summarize_traffic().tiers;
   if (sample.repair_backlog_bytes == 0) earlier_repaired_bytes_ = reports_.get_repaired_bytes();
@@ -183,7 +225,23 @@ void ActivityMonitor::describe_nodes(Overview& overview) const {
                                   std::ranges::equal_range(impaired_disks, id, {}, &DiskId::node).size()),
                               .repair_backlog_bytes = report == nullptr ? 0 : report->repair_backlog_bytes,
                               .used_bytes = health_.get_storage().get_used_bytes(id),
-                              .free_bytes = health_.get_storage().get_free_bytes(id)});
+                              .free_bytes = health_.get_storage().get_free_bytes(id),
+                              .rack = info.rack,
+                              .zone = info.zone,
+                              .is_in_maintenance = state_.get_maintenance().find_max_downtime(id).has_value()});
+    describe_disks(overview.nodes.back());
+  }
+}
+
+void ActivityMonitor::describe_disks(NodeOverview& node) const {
+  node.disks.resize(map_.nodes[node.id].disks.size());
+  for (std::size_t index = 0; index < node.disks.size(); ++index) {
+    const DiskId disk{node.id, static_cast<std::uint8_t>(index)};
+    node.disks[index].relative_speed = static_cast<float>(reports_.get_relative_speed(disk));
+    if (node.impaired_disk_count == 0) continue;
+    node.disks[index].is_failed = std::ranges::count(status_.failed_disks, disk) > 0;
+    node.disks[index].is_full = reports_.is_full(disk);
+    node.disks[index].is_slow = std::ranges::count(status_.slow_disks, disk, &SlowDisk::disk) > 0;
   }
 }
 

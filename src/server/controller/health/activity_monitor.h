@@ -1,5 +1,6 @@
 #pragma once
 
+#include "server/controller/health/growth_meter.h"
 #include "server/controller/health/health_monitor.h"
 #include "server/controller/health/shortage_detector.h"
 #include "server/controller/tenants/service_recorder.h"
@@ -14,6 +15,7 @@ class ActivityMonitor {
   ActivityMonitor(const ControlState& state, const MapManager& maps, const HealthMonitor& health, Runtime& runtime);
 
   control::ReportSchedule store_report(control::ReportUsage request);
+  void store_rollout(RolloutProgress progress);
   std::vector<ServiceBatch> take_service_batches() { return recorder_.take_batches(); }
 
   // False until the nodes and gateways have had the time to report one whole period to this leader.
@@ -38,6 +40,9 @@ class ActivityMonitor {
   HistorySample sample_nodes();
   void describe_tenants(const OverviewQuery& query, Overview& overview) const;
   void describe_nodes(Overview& overview) const;
+  void describe_disks(NodeOverview& node) const;
+  void describe_rollout(ClusterStatus& status) const;
+  void describe_growth(ClusterStatus& status) const;
 
   const ControlState& state_;
   const ClusterMap& map_;
@@ -51,6 +56,9 @@ class ActivityMonitor {
   std::vector<NodeSample> nodes_;  // By id.
   std::deque<std::pair<TimePoint, HistorySample>> history_;
   std::uint64_t earlier_repaired_bytes_ = 0;  // When the backlog was last empty.
+  GrowthMeter growth_;
+  std::optional<RolloutProgress> rollout_;
+  TimePoint rollout_time_;  // Of its last report.
 
   ClusterStatus status_;
   TimePoint status_expiry_ = TimePoint::min();

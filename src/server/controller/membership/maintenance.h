@@ -3,7 +3,6 @@
 #include <optional>
 #include <vector>
 
-#include "base/result.h"
 #include "control/placement/cluster_map.h"
 
 namespace tierq {
@@ -19,9 +18,6 @@ struct MaintenanceTable {
 
   // Returns a copy with the entry of `node` replaced, or removed if `max_downtime` has no value.
   [[nodiscard]] MaintenanceTable replace_entry(NodeId node, std::optional<Duration> max_downtime) const;
-
-  // Fails if stopping `node` and the other nodes in maintenance would stop the writes of a group.
-  [[nodiscard]] Status check_quorums(const ClusterMap& map, NodeId node) const;
 
   // Version 0.6.0 stored the drain of a node that was down as a further entry with a negative `max_downtime`. Such a
   // node is only draining now, because that version granted no leases to wait out.

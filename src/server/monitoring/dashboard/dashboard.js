@@ -21,6 +21,12 @@ const NODE_METRICS = {
   free: {getValue: (node) => node.free_bytes ?? 0, formatValue: formatBytes, minScale: 1e6},
 };
 
+const DISK_COLORS = {
+  ok: 'var(--healthy)', slow: 'var(--gold)', full: 'var(--scrub)', failed: 'var(--critical)', down: 'var(--silver)',
+};
+const MAX_LISTED_DISK_COUNT = 12;
+const ROLLOUT_STYLES = {running: 'neutral', stopped: 'critical', finished: 'healthy'};
+
 // The label and the style of each cause.
 const THROTTLE_BADGES = {
   none: ['', ''],
@@ -64,7 +70,8 @@ function renderSummary({status, tiers, requests_per_second: requests, disk_time:
      status.state === 'degraded' ? 'critical' : ''],
     ['Stored', formatBytes(storage?.bytes ?? null), storage === null ? 'not known yet' :
      `${formatNumber(storage.objects)} objects; ${formatBytes(storage.used_bytes)} used, ` +
-         `${formatBytes(storage.free_bytes)} free`],
+         `${formatBytes(storage.free_bytes)} free` +
+         (storage.days_until_full === null ? '' : `, full in ${formatNumber(storage.days_until_full)} days`)],
     ['Nodes up', `${nodes.up} / ${nodes.up + nodes.down + nodes.out}`,
      `${nodes.down} down, ${nodes.out} out; ${gateways} gateway${gateways === 1 ? '' : 's'}`,
      nodes.down + nodes.out > 0 ? 'warning' : ''],
@@ -150,6 +157,67 @@ function renderNodes({nodes}) {
   ]);
 }
 
+function renderRollout({status: {rollout}}) {
+  getElement('rollout').hidden = rollout === null;
+  if (rollout === null) return;
+  const {phase, finished_nodes: finishedCount, nodes: nodeCount, domain, activity} = rollout;
+  Object.assign(getElement('rollout-phase'), {className: `badge ${ROLLOUT_STYLES[phase]}`, textContent: phase});
+  getElement('rollout-text').textContent =
+      `${finishedCount} of ${nodeCount} nodes done; ${domain === '' ? '' : `${domain}: `}${activity}`;
+  getElement('rollout-progress').value = finishedCount / Math.max(nodeCount, 1);
+}
+
+const isRunning = (node) => node.state !== 'down' && node.state !== 'out';
+const describeDisk = ({state, speed}, index) =>
+  `disk ${index} ${state === 'slow' ? `at ${formatPercentage(speed)} speed` : state}`;
+const listImpairedDisks = (node) => node.disks.map(describeDisk).filter((_, index) => node.disks[index].state !== 'ok');
+
+// The disks are the stripes of one gradient, because a fleet has thousands of them.
+function createNodeBlock(node) {
+  const stripes = node.disks.map(({state}, index) => {
+    const color = DISK_COLORS[isRunning(node) || state === 'failed' ? state : 'down'];
+    return `${color} ${100 * index / node.disks.length}% ${100 * (index + 1) / node.disks.length}%`;
+  });
+  return createElement('div', {
+    className: node.maintenance ? 'maintenance' : '',
+    title: [`node ${node.id}, ${node.state}${node.maintenance ? ', in maintenance' : ''}: ${node.disks.length} disks`,
+            ...listImpairedDisks(node)].join(', '),
+    style: {background: `linear-gradient(90deg, ${stripes.join(', ')}) bottom / 100% 7px no-repeat, var(--track)`},
+  }, String(node.id));
+}
+
+function renderRacks({nodes, status: {headroom}}) {
+  const racks = new Map();
+  for (const node of nodes) {
+    const name = [node.zone, node.rack].filter((label) => label !== '').join(' / ');
+    racks.set(name, [...racks.get(name) ?? [], node]);
+  }
+  const unprotectedRacks = new Set(headroom.without_largest_rack?.unprotected_racks);
+  const names = [...racks.keys()].sort(new Intl.Collator('en', {numeric: true}).compare);
+  updateChildren(getElement('racks'), names.map((name) => {
+    const members = racks.get(name);
+    const upCount = members.filter(isRunning).length;
+    const freeBytes = members.reduce((sum, node) => sum + (node.free_bytes ?? 0), 0);
+    return createElement(
+        'div', {className: 'rack'},
+        createElement(
+            'h3', {}, name === '' ? 'No rack' : name, ' ',
+            createElement('span', {className: upCount < members.length ? 'warning' : 'muted'},
+                          `${upCount} of ${members.length} up`),
+            createElement('span', {className: 'muted'}, `, ${formatBytes(freeBytes)} free `),
+            createElement('span', {className: 'badge warning'},
+                          unprotectedRacks.has(members[0].rack) ? 'unprotected' : '')),
+        createElement('div', {className: 'blocks'}, ...members.map(createNodeBlock)));
+  }));
+  const disks = nodes.flatMap((node) => listImpairedDisks(node).map((text) => `node ${node.id} ${text}`));
+  const otherCount = disks.length - MAX_LISTED_DISK_COUNT;
+  getElement('disk-text').textContent =
+      [...disks.slice(0, MAX_LISTED_DISK_COUNT), ...otherCount > 0 ? [`and ${otherCount} more`] : []].join(', ');
+  renderLegend('rack-legend', [
+    ...Object.entries(DISK_COLORS).map(([state, color]) => [color, state]), ['var(--accent)', 'in maintenance'],
+  ]);
+}
+
 // Each bar has its own scale, because tenants differ by orders of magnitude. A distant limit is left out.
 function createRateBar({tier, reservation, limit, activity: {units_per_second: rate}}) {
   const hasLimit = limit !== null && (limit <= 4 * Math.max(rate, reservation) || rate + reservation === 0);
@@ -214,9 +282,10 @@ async function updatePage(signal) {
   if (!response.ok) throw new Error(await response.text());
   const overview = await response.json();
   showView('dashboard');
-  for (const render of [renderSummary, renderDiskTime, renderLatency, renderRepair, renderNodes, renderTenants]) {
-    render(overview);
-  }
+  const renderers = [
+    renderSummary, renderRollout, renderDiskTime, renderLatency, renderRepair, renderNodes, renderRacks, renderTenants,
+  ];
+  for (const render of renderers) render(overview);
   return true;
 }
 

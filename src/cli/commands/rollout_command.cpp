@@ -1,0 +1,206 @@
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+
+#include "base/config/files.h"
+#include "base/config/units.h"
+#include "cli/cluster/process.h"
+#include "cli/commands/admin_command.h"
+#include "cli/commands/output.h"
+#include "control/client/rollout.h"
+#include "runtime/signal.h"
+#include "server/monitoring/status_view.h"
+
+namespace tierq::cli {
+namespace {
+
+constexpr Duration kExitPollInterval = 50ms;
+
+struct RolloutFlags {
+  std::string domain_kind = "rack";
+  std::string command;
+  std::optional<std::string> max_downtime;
+  std::optional<std::string> wait_timeout;
+  std::string directory = "tierq-rollout";
+  bool resumes = false;
+};
+
+// A node without the label is a domain of its own.
+std::string get_domain(const std::string& kind, const NodeStatus& node) {
+  const std::string& label = kind == "zone" ? node.info.zone : node.info.rack;
+  return kind == "node" || label.empty() ? fmt::format("node {}", node.id) : fmt::format("{} {:?}", kind, label);
+}
+
+// The directory of one rollout: its state, and each command's output and process.
+class RolloutDirectory {
+ public:
+  RolloutDirectory(const std::filesystem::path& path, std::uint64_t cluster_id)
+      : path_(path), state_path_(path / "state.json"), cluster_id_(fmt::format("{:016x}", cluster_id)) {}
+
+  // Also locks the directory until this object is destroyed.
+  Result<RolloutState> load_state(bool resumes) {
+    std::error_code error;
+    if (!resumes) std::filesystem::create_directories(path_, error);
+    if (!error) lock_ = FileDescriptor(open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (!error && !lock_.is_open()) error.assign(errno, std::generic_category());
+    if (error) return make_input_error(error.message());
+    if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0)
+      return absl::FailedPreconditionError(fmt::format("another rollout is using {}", path_.string()));
+    const Result<std::string> text = config::read_file(state_path_, 16 * kMiB);
+    if (absl::IsNotFound(text.status()))
+      return resumes ? Result<RolloutState>(make_input_error("it has no unfinished rollout to resume"))
+                     : RolloutState{};
+    if (!text.ok()) return to_input_error(text.status());
+    if (!resumes) return make_input_error("it has an unfinished rollout: pass --resume, or delete state.json in it");
+    try {
+      const Json state = Json::parse(*text);
+      if (state.at("cluster_id") != cluster_id_) return make_input_error("its rollout is of another cluster");
+      return RolloutState{state.at("finished_nodes").get<std::set<NodeId>>(),
+                          state.at("restarting_nodes").get<std::map<NodeId, Epoch>>(),
+                          state.at("maintenance_nodes").get<std::set<NodeId>>()};
+    } catch (const Json::exception& exception) {
+      return make_input_error(fmt::format("its state.json is malformed: {}", exception.what()));
+    }
+  }
+
+  [[nodiscard]] Status save_state(const RolloutState& state) const {
+    const Json json = {{"cluster_id", cluster_id_},
+                       {"finished_nodes", state.finished_nodes},
+                       {"restarting_nodes", state.restarting_nodes},
+                       {"maintenance_nodes", state.maintenance_nodes}};
+    return config::write_private_file(state_path_, json.dump() + "\n", /*sync=*/true);
+  }
+
+  [[nodiscard]] Status remove_state() const {
+    std::error_code error;
+    std::filesystem::remove(state_path_, error);
+    return error ? absl::ErrnoToStatus(error.value(), "cannot remove " + state_path_.string()) : absl::OkStatus();
+  }
+
+  [[nodiscard]] std::filesystem::path get_node_file(NodeId node, std::string_view extension) const {
+    return path_ / fmt::format("node-{}.{}", node, extension);
+  }
+
+ private:
+  [[nodiscard]] Status make_input_error(std::string_view cause) const {
+    return absl::InvalidArgumentError(fmt::format("--state-directory {}: {}", path_.string(), cause));
+  }
+
+  std::filesystem::path path_;
+  std::filesystem::path state_path_;
+  std::string cluster_id_;
+  FileDescriptor lock_;
+};
+
+// The node's labels reach the shell as values of variables, so no part of them is parsed as code.
+std::vector<std::string> make_arguments(const std::string& command, const NodeStatus& node) {
+  std::string host = node.info.address.substr(0, node.info.address.rfind(':'));
+  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
+  return {"/usr/bin/env",
+          fmt::format("TIERQ_NODE_ID={}", node.id),
+          "TIERQ_NODE_ADDRESS=" + node.info.address,
+          "TIERQ_NODE_HOST=" + host,
+          "TIERQ_NODE_RACK=" + node.info.rack,
+          "TIERQ_NODE_ZONE=" + node.info.zone,
+          "/bin/sh",
+          "-c",
+          "--",
+          command};
+}
+
+// A command has its own session, so that an interrupted rollout leaves no installation half done.
+Task<Status> run_command(Runtime& runtime, const RolloutDirectory& directory, std::string command, NodeStatus node,
+                         TimePoint deadline) {
+  const std::filesystem::path identity_file = directory.get_node_file(node.id, "process");
+  if (std::optional<Process> earlier = Process::find_by_identity(config::read_file(identity_file, kKiB).value_or(""))) {
+    co_return absl::FailedPreconditionError(
+        fmt::format("an earlier command for node {} still runs as process {}", node.id, earlier->get_pid()));
+  }
+  const std::filesystem::path log_file = directory.get_node_file(node.id, "log");
+  Result<Process> process = Process::spawn({.arguments = make_arguments(command, node), .log_file = log_file});
+  if (!process.ok()) co_return process.status();
+  const Status status = config::write_private_file(identity_file, process->get_identity());
+  while (process->is_running() && runtime.now() < deadline) co_await sleep_for(runtime, kExitPollInterval);
+  const std::optional<int> exit_code = process->get_exit_code();
+  if (exit_code == 0) co_return status;
+  co_return absl::AbortedError(fmt::format("the command for node {} {}; its output is in {}", node.id,
+                                           exit_code ? fmt::format("exited with code {}", *exit_code)
+                                                     : fmt::format("still runs as process {}", process->get_pid()),
+                                           log_file.string()));
+}
+
+void print_progress(const RolloutProgress& progress, Duration elapsed, bool json) {
+  if (json) {
+    fmt::print("{}\n", monitoring::describe_rollout(progress).dump(-1, ' ', false, Json::error_handler_t::replace));
+  } else {
+    const auto seconds = std::chrono::floor<std::chrono::seconds>(elapsed).count();
+    fmt::print("{}:{:02}:{:02}  {}\n", seconds / 3600, seconds / 60 % 60, seconds % 60,
+               monitoring::format_rollout(progress));
+  }
+  std::ignore = std::fflush(stdout);
+}
+
+Result<Duration> parse_timeout(const std::string& text) {
+  const Result<Duration> timeout = config::parse_duration(text);
+  return timeout.ok() && *timeout <= 0s ? absl::InvalidArgumentError("expected more than 0s") : timeout;
+}
+
+Task<Status> run_rollout(AdminClient& admin, bool json, RolloutFlags flags) {
+  Rollout::Options options{.get_domain = std::bind_front(get_domain, flags.domain_kind)};
+  Status status = parse_flag("--max-downtime", flags.max_downtime, options.max_downtime, parse_timeout);
+  status.Update(parse_flag("--wait-timeout", flags.wait_timeout, options.wait_timeout, parse_timeout));
+  if (flags.command.empty()) status.Update(absl::InvalidArgumentError("--exec: expected a shell command"));
+  if (!status.ok()) co_return status;
+  const Result<ClusterStatus> cluster = co_await admin.get_status();
+  if (!cluster.ok()) co_return cluster.status();
+  RolloutDirectory directory(flags.directory, cluster->cluster_id);
+  const Result<RolloutState> state = directory.load_state(flags.resumes);
+  if (!state.ok()) co_return state.status();
+  if (status = directory.save_state(*state); !status.ok()) co_return status;
+
+  Runtime& runtime = admin.get_runtime();
+  const TimePoint start_time = runtime.now();
+  options.restart_node = std::bind_front(run_command, std::ref(runtime), std::cref(directory), flags.command);
+  options.save_state = std::bind_front(&RolloutDirectory::save_state, &directory);
+  options.on_progress = [&](const RolloutProgress& progress) {
+    print_progress(progress, runtime.now() - start_time, json);
+  };
+  Rollout rollout(admin, std::move(options), *state);
+  const Result<std::vector<NodeId>> skipped_nodes = co_await rollout.restart_all_nodes();
+  if (!skipped_nodes.ok()) {
+    co_return absl::AbortedError(
+        fmt::format("{}. To go on, repeat the command with --resume", get_message(skipped_nodes.status())));
+  }
+  if (json) {
+    fmt::print("{}\n", Json{{"skipped_nodes", *skipped_nodes}}.dump());
+  } else if (!skipped_nodes->empty()) {
+    fmt::print("Skipped because they are down: {}.\n", fmt::join(*skipped_nodes, ", "));
+  }
+  co_return directory.remove_state();
+}
+
+}  // namespace
+
+void add_rollout_command(CLI::App& program) {
+  const auto flags = std::make_shared<RolloutFlags>();
+  CLI::App& command = *program.add_subcommand("rollout", "Restart every node, as many at a time as is safe");
+  command.add_option("--by", flags->domain_kind, "Which nodes restart together")
+      ->check(CLI::IsMember({"node", "rack", "zone"}))
+      ->capture_default_str();
+  command
+      .add_option("--exec", flags->command,
+                  "A shell command that restarts one node. It gets TIERQ_NODE_ID, TIERQ_NODE_HOST, TIERQ_NODE_ADDRESS, "
+                  "TIERQ_NODE_RACK and TIERQ_NODE_ZONE")
+      ->type_name("COMMAND")
+      ->required();
+  command.add_option("--max-downtime", flags->max_downtime, "Stop if a node takes longer to restart [30m]")
+      ->type_name("DURATION");
+  command.add_option("--wait-timeout", flags->wait_timeout, "Stop if no node is safe to stop for this long [30m]")
+      ->type_name("DURATION");
+  command.add_option("--state-directory", flags->directory, "Holds the progress and the commands' output")
+      ->capture_default_str();
+  command.add_flag("--resume", flags->resumes, "Go on with a rollout that has stopped or was interrupted");
+  set_admin_action(command, [flags](AdminClient& admin, bool json) { return run_rollout(admin, json, *flags); });
+}
+
+}  // namespace tierq::cli

@@ -1,0 +1,143 @@
+#include "server/controller/membership/stop_check.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "server/controller/membership/membership.h"
+
+namespace tierq {
+namespace {
+
+class StopCheck {
+ public:
+  StopCheck(const ClusterMap& map, const ReportTable& reports, const MaintenanceTable& maintenance)
+      : map_(map), reports_(reports), is_stopped_(map.nodes.size()) {
+    for (const MaintenanceTable::Entry& entry : maintenance.entries) {
+      if (entry.node < is_stopped_.size()) is_stopped_[entry.node] = true;
+    }
+  }
+
+  StopVerdict judge_nodes(const std::set<NodeId>& nodes) {
+    StopVerdict verdict{.stoppable_nodes = select_stoppable_nodes(nodes)};
+    for (const NodeId node : nodes) is_stopped_[node] = true;
+    for (GroupId id = 0; id < map_.groups.size(); ++id) {
+      if (!depends_on(id, nodes)) continue;
+      ++verdict.affected_group_count;
+      std::string obstacle = find_obstacle(id, nodes);
+      if (!obstacle.empty() && verdict.blocked_group_count++ == 0) verdict.obstacle = std::move(obstacle);
+    }
+    if (verdict.blocked_group_count > 1)
+      verdict.obstacle += fmt::format(" ({} groups are blocked in all)", verdict.blocked_group_count);
+    if (verdict.obstacle.empty() && lacks_writable_nodes()) {
+      verdict.obstacle = fmt::format("fewer than {} nodes would be left to store a write's shards", kMinWriteNodeCount);
+    }
+    return verdict;
+  }
+
+ private:
+  [[nodiscard]] bool is_running(DiskId disk) const { return map_.is_disk_up(disk) && !is_stopped_[disk.node]; }
+
+  [[nodiscard]] bool lacks_writable_nodes() const {
+    std::size_t count = 0;
+    for (std::size_t node = 0; node < map_.nodes.size(); ++node) {
+      const bool has_disk = !std::ranges::all_of(map_.nodes[node].disks, &DiskInfo::failed);
+      count += map_.nodes[node].up && !is_stopped_[node] && has_disk ? 1 : 0;
+    }
+    return !map_.groups.empty() && count < kMinWriteNodeCount;
+  }
+
+  // Leaves `is_stopped_` set for the selected nodes.
+  std::vector<NodeId> select_stoppable_nodes(const std::set<NodeId>& nodes) {
+    std::vector<std::vector<const Group*>> node_groups(map_.nodes.size());
+    for (const Group& group : map_.groups) {
+      for (const DiskId disk : group.disks) {
+        if (nodes.contains(disk.node)) node_groups[disk.node].push_back(&group);
+      }
+    }
+    const auto is_blocked = [&](const Group* group) {
+      return std::ranges::count_if(group->disks, [&](DiskId disk) { return !is_running(disk); }) >
+             static_cast<std::ptrdiff_t>(kMaxAbsentMemberCount);
+    };
+    std::vector<NodeId> selection;
+    for (const NodeId node : nodes) {
+      const bool was_stopped = is_stopped_[node];
+      is_stopped_[node] = true;
+      if (std::ranges::none_of(node_groups[node], is_blocked) && !lacks_writable_nodes()) {
+        selection.push_back(node);
+      } else {
+        is_stopped_[node] = was_stopped;
+      }
+    }
+    return selection;
+  }
+
+  // As a member, a migration source or a substitute.
+  [[nodiscard]] bool depends_on(GroupId id, const std::set<NodeId>& nodes) const {
+    for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+      const DiskId disk = map_.groups[id].disks[slot];
+      if (nodes.contains(disk.node)) return true;
+      if (map_.is_disk_up(disk) && reports_.is_complete(id, slot)) continue;
+      if (std::ranges::any_of(nodes, [&](NodeId node) { return reports_.may_depend_on(id, slot, node); })) return true;
+    }
+    return false;
+  }
+
+  // Shards on substitutes do not count, because the controllers do not know which stripes they belong to.
+  [[nodiscard]] bool has_shards(GroupId id, std::size_t slot) const {
+    const Group& group = map_.groups[id];
+    if (!is_running(group.disks[slot])) return false;
+    if (reports_.is_complete(id, slot) || reports_.lacks_only_lost_shards(id, slot)) return true;
+    return !reports_.lacks_new_shards(id, slot) && !reports_.is_full(group.disks[slot]) &&
+           std::ranges::any_of(group.backfills, [&](const Backfill& backfill) {
+             return backfill.slot == slot && backfill.is_source_complete && is_running(backfill.source);
+           });
+  }
+
+  // Seven members must vote. Seven must also have their shards, since a stripe can lack one that no member has
+  // reported.
+  [[nodiscard]] std::string find_obstacle(GroupId id, const std::set<NodeId>& nodes) const {
+    std::set<NodeId> non_voters;
+    std::set<NodeId> incomplete_members;
+    std::size_t running_count = 0;
+    for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+      const DiskId disk = map_.groups[id].disks[slot];
+      running_count += is_running(disk) ? 1 : 0;
+      if (!is_running(disk) || !reports_.is_synced(id, slot)) non_voters.insert(disk.node);
+      if (!has_shards(id, slot)) incomplete_members.insert(disk.node);
+    }
+    const bool lacks_votes = non_voters.size() > kMaxAbsentMemberCount;
+    if (!lacks_votes && incomplete_members.size() <= kMaxAbsentMemberCount) return {};
+    std::set<NodeId>& others = lacks_votes ? non_voters : incomplete_members;
+    const std::size_t absent_count = others.size();
+    std::erase_if(others, [&](NodeId node) { return nodes.contains(node); });
+    const bool is_transient = running_count + kMaxAbsentMemberCount >= kGroupSize;
+    const std::string cause =
+        others.empty() ? ""
+                       : fmt::format(": {} {} {} down, in maintenance or {}", others.size() > 1 ? "nodes" : "node",
+                                     fmt::join(others, ", "), others.size() > 1 ? "are" : "is",
+                                     is_transient ? "catching up" : "on a failed disk");
+    return fmt::format("group {} would lack the {} of {} members, and can spare {}{}", id,
+                       lacks_votes ? "votes" : "shards", absent_count, kMaxAbsentMemberCount, cause);
+  }
+
+  const ClusterMap& map_;
+  const ReportTable& reports_;
+  std::vector<bool> is_stopped_;  // By node.
+};
+
+}  // namespace
+
+Result<StopVerdict> check_stop(const ClusterMap& map, const ReportTable& reports, const MaintenanceTable& maintenance,
+                               const std::vector<NodeId>& nodes) {
+  for (const NodeId node : nodes) {
+    if (Status status = check_node_exists(map, node); !status.ok()) return status;
+  }
+  for (std::size_t node = 0; node < map.nodes.size(); ++node) {
+    if (map.nodes[node].up && reports.find_report(static_cast<NodeId>(node)) == nullptr)
+      return absl::UnavailableError(fmt::format("the leader is waiting for a report of node {}", node));
+  }
+  return StopCheck(map, reports, maintenance).judge_nodes({nodes.begin(), nodes.end()});
+}
+
+}  // namespace tierq

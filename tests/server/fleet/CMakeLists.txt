@@ -1,0 +1,1 @@
+tierq_add_test(fleet tierq_sim_cluster tierq_registry)
