@@ -632,3 +632,4 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1682](1682-page-faults-and-crc64.md) Page faults of large GETs, and CRC64NVME
 - [1690](1690-cost-per-call.md) The cost per call
 - [1691](1691-idle-processes.md) Work that does not depend on requests
+- [1710](1710-confirmation-and-replay.md) A second commit round, and a gateway that remembers

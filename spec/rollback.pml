@@ -131,6 +131,7 @@ active proctype check_rules() {
 
   atomic {
     IS_SUFFICIENT || IS_EXHAUSTIVE;
+    // A writer waits for the confirmations of the holders (spec/confirmation.pml). One of version 0.6.0 does not.
     if :: history != ABANDONED -> is_confirmed = true :: skip fi;
 
     // A merge that ends while a member may still answer has found a holder of an acknowledged record.

@@ -12,6 +12,7 @@ namespace tierq {
 
 enum class KeySpace : char {
   kAuditProgress = 'A',
+  kConfirmation = 'B',
   kShardCatalog = 'C',
   kShardData = 'D',
   kLogEntry = 'E',

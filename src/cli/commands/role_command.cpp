@@ -109,7 +109,8 @@ Result<std::unique_ptr<Storage>> open_node_storage(RealRuntime& runtime, const s
                                                    StorageLayout layout) {
   return open_rocks_storage(runtime, directory,
                             {static_cast<char>(KeySpace::kRecord), static_cast<char>(KeySpace::kKeyIndex),
-                             static_cast<char>(KeySpace::kTombstoneQueue), static_cast<char>(KeySpace::kDirtyKeyQueue)},
+                             static_cast<char>(KeySpace::kTombstoneQueue), static_cast<char>(KeySpace::kDirtyKeyQueue),
+                             static_cast<char>(KeySpace::kConfirmation)},
                             nullptr, std::move(layout));
 }
 

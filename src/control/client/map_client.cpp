@@ -54,7 +54,8 @@ class MapClient::Updater final : private FeedSink {
       owner_.client_.get_runtime().set_io_time(owner_.map_.disk_profile.io_time);
       if (owner_.map_.is_upgrade_finalized() && !owner_.map_.groups.empty()) owner_.client_.refuse_earlier_releases();
       owner_.peers_.resize(owner_.map_.nodes.size());
-      for (const auto& listener : owner_.listeners_) listener();
+      // A listener may add further ones.
+      for (const auto& listener : std::vector(owner_.listeners_)) listener();
       owner_.changes_ = {};
     }
     return has_advanced;
@@ -141,11 +142,12 @@ void MapClient::add_listener(std::function<void()> listener) { listeners_.push_b
 rpc::Peer& MapClient::get_node_peer(NodeId node) {
   rpc::Peer*& peer = peers_[node];
   if (peer == nullptr) {
-    peer = &client_.get_peer(map_.nodes[node].address,
-                             get_server_name(node, updater_->get_reader().get_lineage().incarnation_id));
+    peer = &client_.get_peer(map_.nodes[node].address, get_server_name(node, get_incarnation_id()));
   }
   return *peer;
 }
+
+std::uint64_t MapClient::get_incarnation_id() const { return updater_->get_reader().get_lineage().incarnation_id; }
 
 std::vector<NodeId> MapClient::list_failing_nodes() {
   std::vector<NodeId> nodes;

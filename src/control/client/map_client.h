@@ -15,6 +15,7 @@ namespace tierq {
 
 class ControllerLink;
 class FeedSource;
+class ReadBarrier;
 struct FeedUpdate;
 struct PreparedIncarnation;
 
@@ -68,6 +69,12 @@ class MapClient {
   void extend_lease(TimePoint expiry) { lease_expiry_ = std::max(lease_expiry_, expiry); }
   [[nodiscard]] bool lacks_lease(TimePoint now) const { return now >= lease_expiry_; }
 
+  // While this is not null, each attempt of a lookup or listing must pass it first.
+  [[nodiscard]] ReadBarrier* get_read_barrier() const { return read_barrier_; }
+  void set_read_barrier(ReadBarrier* barrier) { read_barrier_ = barrier; }
+
+  [[nodiscard]] std::uint64_t get_incarnation_id() const;
+
   [[nodiscard]] rpc::Client& get_client() const { return client_; }
   RetryBudget& get_retry_budget() { return retry_budget_; }
   [[nodiscard]] ControllerLink& get_controller_link() const;
@@ -97,6 +104,7 @@ class MapClient {
   ClockMonitor clock_monitor_;
   TimePoint stall_time_ = TimePoint::min();
   TimePoint lease_expiry_ = TimePoint::min();
+  ReadBarrier* read_barrier_ = nullptr;
   std::vector<rpc::Peer*> peers_;  // By node id; null until first use.
   std::vector<std::function<void()>> listeners_;
   std::unique_ptr<Updater> updater_;

@@ -77,6 +77,7 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
 }
 
 void NodeServices::handle_map_change(const MapChanges& changes) {
+  if (state_.maps.get_map().is_upgrade_finalized()) records_.enable_format4();
   memberships_.update_memberships(changes, environment_.metadata.store_ids);
   substitutes_.handle_map_change(changes);
   merge_service_.handle_map_change(changes);
@@ -87,8 +88,7 @@ void NodeServices::handle_map_change(const MapChanges& changes) {
 }
 
 void NodeServices::store_confirmation(MembershipInterval membership_interval, const Bytes& key, Version version) {
-  if (state_.maps.get_map().is_upgrade_finalized() && RecordSpace(state_).accepts_metadata())
-    records_.confirm_record(membership_interval, key, version);
+  if (RecordSpace(state_).accepts_metadata()) records_.confirm_record(membership_interval, key, version);
 }
 
 // A restart suspends the node's votes in all its groups. An urgent one may delay their commits until it has caught up,

@@ -79,7 +79,8 @@ void CommitRound::count_outcome(const rpc::CallSet<CommitRecord>::Outcome& outco
   last_error_ = outcome.result.status();
   if (absl::IsOutOfRange(last_error_)) ++space_refusal_count_;
   if (outcome.tag == moving_index_ && absl::IsUnavailable(last_error_)) has_moving_member_refused_ = true;
-  if (absl::IsFailedPrecondition(last_error_)) maps_.synchronize_with(nodes_[outcome.tag]);
+  if (absl::IsFailedPrecondition(last_error_) || absl::IsAborted(last_error_))
+    maps_.synchronize_with(nodes_[outcome.tag]);
 }
 
 }  // namespace tierq

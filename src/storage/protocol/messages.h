@@ -116,7 +116,7 @@ struct CommitRecord {
   Epoch group_epoch = 0;
   Record record;
   bool is_write_back = false;       // `record` was read from a member in this group epoch.
-  bool needs_confirmation = false;  // Reads require a commit quorum until a `WriteNotice` confirms the record.
+  bool needs_confirmation = false;  // Reads require a commit quorum until the record is confirmed.
 
   // The highest `Reply::later_version` so far. It proves that the writer still ran after that write, whereas the kernel
   // may deliver a crashed gateway's request much later. A first commit is checked if it `needs_confirmation`. A

@@ -48,18 +48,11 @@ void NoticeSender::release_shards(const Bytes& key, const Record& record, const 
   }
 }
 
-void NoticeSender::confirm_commit(const Bytes& key, const Record& record, std::bitset<kGroupSize> votes) {
+void NoticeSender::confirm_commit(const Bytes& key, const Record& record) {
   const ClusterMap& map = maps_.get_map();
   const KeyLocation location(key, map.groups.size());
-  const WriteNotice immediate_notice{.confirmations = {{key, record.version}}};
-  std::size_t immediate_count = 0;
   for (std::size_t index = 0; index < kGroupSize; ++index) {
-    const NodeId node = location.get_member(map, index).node;
-    const bool is_immediate = votes[index] && immediate_count++ < kReadQuorum;
-    if (is_immediate) maps_.get_node_peer(node).send_one_way(immediate_notice);
-    // A deletion costs a write, so it is always batched.
-    if (is_immediate && record.exists) continue;
-    PendingNotice& notice = schedule_notice(node);
+    PendingNotice& notice = schedule_notice(location.get_member(map, index).node);
     if (notice.confirmations.size() >= kMaxReleaseCount) continue;
     notice.confirmations.push_back({key, record.version});
     if (!record.exists) notice.deletions.push_back({key, record.version});

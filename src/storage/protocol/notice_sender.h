@@ -2,7 +2,6 @@
 
 #include <absl/container/btree_set.h>
 
-#include <bitset>
 #include <map>
 
 #include "base/task.h"
@@ -21,9 +20,8 @@ class NoticeSender {
   // discarded, and only its shards are released. Releases may be dropped.
   void release_shards(const Bytes& key, const Record& record, const Record& previous);
 
-  // Tells the members that a commit quorum holds `record`. A read quorum of `votes`, by shard index, is told at
-  // once, so that every later read learns of it even if this process ends. The notices may be dropped.
-  void confirm_commit(const Bytes& key, const Record& record, std::bitset<kGroupSize> votes);
+  // Tells the members that a commit quorum holds `record`. The notices may be dropped.
+  void confirm_commit(const Bytes& key, const Record& record);
 
   // Tells `node` that it missed a commit in `group`. Retries for as long as it is a member.
   void report_stale_group(NodeId node, GroupId group) { schedule_notice(node).stale_groups.insert(group); }

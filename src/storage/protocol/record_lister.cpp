@@ -5,6 +5,7 @@
 #include <cmath>
 #include <map>
 
+#include "control/client/read_barrier.h"
 #include "control/placement/topology.h"
 #include "net/rpc/call.h"
 #include "runtime/concurrent_loop.h"
@@ -187,6 +188,11 @@ std::uint32_t estimate_node_key_count(const ClusterMap& map, const ListRange& ra
 
 Task<Result<RecordPage>> list_once(MapClient& maps, const ListRange& range, std::size_t max_count, bool is_quorum_only,
                                    TimePoint deadline, bool* is_partial = nullptr) {
+  if (ReadBarrier* barrier = maps.get_read_barrier()) {
+    const Status status = co_await barrier->try_pass(std::nullopt, deadline);
+    if (!status.ok() && is_partial == nullptr) co_return status;
+    if (!status.ok()) *is_partial = true;
+  }
   const ClusterMap& map = maps.get_map();
   Runtime& runtime = maps.get_client().get_runtime();
   const ListRecords request{map.epoch, range, estimate_node_key_count(map, range, max_count), is_quorum_only};

@@ -4,6 +4,7 @@
 
 #include <bitset>
 
+#include "control/client/read_barrier.h"
 #include "net/rpc/call.h"
 #include "storage/protocol/abandoned_write.h"
 #include "storage/protocol/commit_round.h"
@@ -435,6 +436,14 @@ Task<Result<Lookup>> run_lookup(MapClient& maps, const Bytes& key, LookupOptions
   Backoff backoff(runtime, options.deadline);
   maps.get_retry_budget().record_operation();
   for (Duration timeout = kAttemptTimeout;;) {
+    if (ReadBarrier* barrier = maps.get_read_barrier()) {
+      const GroupId group = KeyLocation(key, maps.get_map().groups.size()).get_group();
+      const Status status = co_await barrier->try_pass(group, options.deadline);
+      if (!status.ok()) {
+        if (!co_await backoff.wait_for_retry()) co_return status;
+        continue;
+      }
+    }
     LookupRound round(maps, key, options, claim);
     Result<Lookup> lookup = co_await round.run_round(timeout);
     if (!lookup.ok() && round.has_timed_out()) timeout = maps.get_retry_budget().get_next_timeout(timeout);

@@ -14,10 +14,6 @@
 namespace tierq {
 namespace {
 
-void clear_votes_unless_durable(const ClusterMap& map, const Bytes& key, CommitRound::Votes& votes) {
-  if (is_consensus_key(key) || !map.is_upgrade_finalized()) votes.reset();
-}
-
 constexpr Duration kRoundTimeout = 500ms;
 constexpr Duration kLateVoteTimeout = 2s;
 constexpr Duration kDiscardTimeout = 5s;
@@ -33,19 +29,45 @@ Status check_commit_quorum(MapClient& maps, GroupId group) {
       fmt::format("only {} of the {} required members of group {} are up", live_count, kCommitQuorum, group));
 }
 
+Task<Status> skip_check() { co_return absl::OkStatus(); }
+
+Task<Status> check_shards(const ShardRestorer* restore_shards) {
+  return restore_shards != nullptr ? (*restore_shards)() : skip_check();
+}
+
 bool has_found_later_version(const CommitRound* round, const CommitRecord& request) {
-  return round != nullptr && round->get_later_version() > request.known_version.value_or(Version{});
+  return round != nullptr && !request.record.is_confirmed &&
+         round->get_later_version() > request.known_version.value_or(Version{});
 }
 
 bool needs_new_ballot(const ClusterMap& map, Epoch group_epoch, const CommitRecord& request, const Record& record,
                       const Fence* fence) {
-  return fence != nullptr && (group_epoch != fence->group_epoch || request.known_version != fence->ballot) &&
+  return fence != nullptr && !request.record.is_confirmed &&
+         (group_epoch != fence->group_epoch || request.known_version != fence->ballot) &&
          is_outdated(map, request.key, record);
 }
 
 }  // namespace
 
-RecordWriter::RecordWriter(MapClient& maps) : maps_(maps), runtime_(maps.get_client().get_runtime()), notices_(maps) {}
+RecordWriter::RecordWriter(MapClient& maps, AcknowledgedWrites* acknowledged_writes)
+    : maps_(maps),
+      runtime_(maps.get_client().get_runtime()),
+      acknowledged_writes_(acknowledged_writes),
+      notices_(maps) {}
+
+// The arguments of `commit_record`, and what its two phases share.
+struct RecordWriter::Commit {
+  CommitRecord request;
+  const Record& record;
+  TimePoint deadline;
+  const ShardRestorer* restore_shards;
+  const Cancellation* cancellation;
+  const CommitPrecondition* precondition;
+  const Fence* fence;
+  std::unique_ptr<CommitRound> round;  // The last one.
+  TimePoint first_vote_time;
+  bool is_confirmation_next = false;  // Its first round includes the check of the shards that follows a commit.
+};
 
 Version RecordWriter::make_version(Version previous) const {
   return make_next_version(previous, maps_.get_map().epoch, runtime_.get_random().draw_bits());
@@ -55,29 +77,56 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
                                          TimePoint deadline, const ShardRestorer* restore_shards,
                                          const Cancellation* cancellation, const CommitPrecondition* precondition,
                                          const Fence* fence) {
-  const GroupId group = KeyLocation(key, maps_.get_map().groups.size()).get_group();
-  // A tail stripe is read only after its head was committed.
+  // A tail stripe is read only after its head was committed. Only conditional writes read a consensus key, and they
+  // need a commit quorum anyway.
+  const bool is_object = !is_tail_stripe_key(key) && !is_consensus_key(key);
   CommitRecord request{.key = key, .record = record, .needs_confirmation = !is_tail_stripe_key(key)};
   if (fence != nullptr) request.known_version = fence->ballot;
+  Commit commit{std::move(request), record, deadline, restore_shards, cancellation, precondition, fence};
+  // A holder could otherwise not tell an acknowledged write from an interrupted one once the others are rolled back.
+  commit.is_confirmation_next = is_object && !record.is_confirmed;
+  Status status = co_await run_rounds(commit);
+  const bool is_committed = status.ok();
+  if (is_committed && commit.is_confirmation_next) {
+    commit.request.record.is_confirmed = true;
+    commit.request.needs_confirmation = false;
+    commit.cancellation = nullptr;
+    status = co_await run_rounds(commit);
+  }
+  const GroupId group = KeyLocation(key, maps_.get_map().groups.size()).get_group();
+  if (commit.round) tasks_.spawn(watch_remaining_members(std::move(commit.round), group));
+  if (!is_committed) co_return status;
+  notices_.release_shards(key, record, previous);
+  // A node of 0.6.0 ignores the confirmation in a record.
+  const bool needs_notice = !is_object || !status.ok() || !maps_.get_map().is_upgrade_finalized();
+  if (!is_tail_stripe_key(key) && (needs_notice || !record.exists)) notices_.confirm_commit(key, record);
+  if (status.ok() && is_object && acknowledged_writes_ != nullptr)
+    acknowledged_writes_->add_write(key, commit.request.record, commit.request.group_epoch, commit.first_vote_time);
+  co_return status;
+}
+
+Task<Status> RecordWriter::run_rounds(Commit& commit) {
+  auto& [request, record, deadline, restore_shards, cancellation, precondition, fence, round, first_vote_time,
+         is_confirmation_next] = commit;
   CommitRound::Votes votes;
-  TimePoint first_vote_time;
   Backoff backoff(runtime_, deadline);
   Status status;
-  std::unique_ptr<CommitRound> round;
   Duration timeout = kRoundTimeout;
   Duration min_timeout{};
   do {
     if (has_found_later_version(round.get(), request)) {
-      status = co_await prepare_repetition(key, *round, precondition, deadline);
+      status = co_await prepare_repetition(request.key, *round, precondition, deadline);
       if (!status.ok()) break;
       request.known_version = round->get_later_version();
     }
-    if (restore_shards != nullptr) {
-      status = co_await (*restore_shards)();
+    const bool overlaps_check = request.record.is_confirmed && std::exchange(is_confirmation_next, false);
+    if (!overlaps_check) {
+      status = co_await check_shards(restore_shards);
       if (!status.ok()) break;
     }
     status = check_client_connected(cancellation);
     if (!status.ok()) break;
+    const GroupId group = KeyLocation(request.key, maps_.get_map().groups.size()).get_group();
     status = check_commit_quorum(maps_, group);
     if (!status.ok()) continue;
     // A vote of an earlier group epoch or an old one may come from a member that has since lost its disk, and a vote
@@ -88,12 +137,16 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
       break;
     }
     const bool has_new_locations = request.record.add_locations(record.locations);
-    if (std::exchange(request.group_epoch, group_epoch) != group_epoch || has_new_locations ||
+    if (std::exchange(request.group_epoch, group_epoch) != group_epoch || has_new_locations || votes.none() ||
         !is_count_recent(maps_, first_vote_time)) {
       votes.reset();
       first_vote_time = runtime_.now();
     }
     round = std::make_unique<CommitRound>(maps_, request, votes);
+    if (overlaps_check) {
+      status = co_await check_shards(restore_shards);
+      if (!status.ok()) break;
+    }
     const TimePoint end_time = runtime_.now() + maps_.get_retry_budget().extend_timeout(timeout);
     status = co_await round->collect_votes(kCommitQuorum, std::min(deadline, end_time));
     if (!status.ok() && runtime_.now() >= end_time) {
@@ -103,21 +156,17 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
     }
     votes = round->get_votes();
     // Any record but a tail stripe may still take effect through a write-back.
-    if (round->lacks_space() && !request.needs_confirmation) co_return make_record_space_status();
-    if (status.ok() && restore_shards != nullptr) {
-      status = co_await (*restore_shards)();
+    if (round->lacks_space() && is_tail_stripe_key(request.key)) {
+      round.reset();
+      co_return make_record_space_status();
+    }
+    if (status.ok() && !is_confirmation_next) {
+      status = co_await check_shards(restore_shards);
       if (!status.ok()) break;
       if (record.locations.size() > request.record.locations.size())
         status = absl::UnavailableError("the write lost shards during its commit");
     }
   } while (!status.ok() && co_await backoff.wait_for_retry());
-
-  if (round) tasks_.spawn(watch_remaining_members(std::move(round), group));
-  if (!status.ok()) co_return status;
-  notices_.release_shards(key, record, previous);
-  // Only conditional writes read a consensus key, and they need a commit quorum anyway.
-  clear_votes_unless_durable(maps_.get_map(), key, votes);
-  if (request.needs_confirmation) notices_.confirm_commit(key, record, votes);
   co_return status;
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "scheduling/resources/cancellation.h"
+#include "storage/protocol/acknowledged_writes.h"
 #include "storage/protocol/commit_round.h"
 #include "storage/protocol/notice_sender.h"
 
@@ -24,17 +25,18 @@ struct Fence {
 // Commits new records.
 class RecordWriter {
  public:
-  explicit RecordWriter(MapClient& maps);
+  // `acknowledged_writes` is null unless the writer answers clients.
+  explicit RecordWriter(MapClient& maps, AcknowledgedWrites* acknowledged_writes = nullptr);
 
   // The version for a write whose lookup found `previous`.
   [[nodiscard]] Version make_version(Version previous) const;
 
-  // Succeeds once a commit quorum holds `record` or a newer one. `previous` is the record that the write replaces. The
-  // arguments must outlive the task. `restore_shards` runs before every attempt and after the successful one, since the
-  // holders may lose their disks while the commit waits for a quorum. No attempt begins once `cancellation` is
-  // requested: the client may have made a conditional write since, which ranks below `record`. `precondition` runs
-  // before an attempt that would replace such a write. `fence` is of the ballot that has decided `record`. If a later
-  // ballot may replace `record`, the result is kAborted.
+  // Succeeds once a commit quorum holds `record`, confirmed, or a newer one. `previous` is the record that the write
+  // replaces. The arguments must outlive the task. `restore_shards` runs before every attempt and after the successful
+  // one, since the holders may lose their disks while the commit waits for a quorum. No attempt begins once
+  // `cancellation` is requested: the client may have made a conditional write since, which ranks below `record`.
+  // `precondition` runs before an attempt that would replace such a write. `fence` is of the ballot that has decided
+  // `record`. If a later ballot may replace `record`, the result is kAborted.
   Task<Status> commit_record(const Bytes& key, const Record& record, const Record& previous, TimePoint deadline,
                              const ShardRestorer* restore_shards = nullptr, const Cancellation* cancellation = nullptr,
                              const CommitPrecondition* precondition = nullptr, const Fence* fence = nullptr);
@@ -47,6 +49,11 @@ class RecordWriter {
   void discard_tail_stripes(const Bytes& key, Version version) { tasks_.spawn(commit_discard_marker(key, version)); }
 
  private:
+  struct Commit;
+
+  // Repeats the request of `commit` until a commit quorum has voted for it.
+  Task<Status> run_rounds(Commit& commit);
+
   // Succeeds if the commit may be repeated with the later version of `round` as its `known_version`.
   Task<Status> prepare_repetition(const Bytes& key, const CommitRound& round, const CommitPrecondition* precondition,
                                   TimePoint deadline);
@@ -56,6 +63,7 @@ class RecordWriter {
 
   MapClient& maps_;
   Runtime& runtime_;
+  AcknowledgedWrites* acknowledged_writes_;
   NoticeSender notices_;
   TaskScope tasks_;
 };

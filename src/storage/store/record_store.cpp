@@ -14,7 +14,12 @@ Bytes make_record_key(MembershipInterval membership_interval, std::string_view k
   return make_storage_key(KeySpace::kRecord, membership_interval.group, membership_interval.join_epoch, key);
 }
 
+Bytes make_confirmation_key(MembershipInterval membership_interval, std::string_view key) {
+  return make_storage_key(KeySpace::kConfirmation, membership_interval.group, membership_interval.join_epoch, key);
+}
+
 constexpr std::size_t kMaxMigrationBatchSize = 4096;
+constexpr std::size_t kMaxMigratedConfirmationCount = 256;
 
 Bytes make_tombstone_key(MembershipInterval membership_interval, Epoch epoch, std::string_view key) {
   return make_storage_key(KeySpace::kTombstoneQueue, membership_interval.group, membership_interval.join_epoch, epoch,
@@ -121,10 +126,20 @@ Result<Record> RecordStore::get_record(MembershipInterval membership_interval, s
   if (!value.ok()) return report_error(membership_interval, value.status());
   const std::optional<Bytes>& encoded = *value;
   if (!encoded) return Record{};
-  Result<Record> record = decode_record(*encoded);
+  Result<Record> record = load_record(membership_interval, key, *encoded);
   if (!record.ok()) return report_error(membership_interval, record.status());
   const StagedKey staged_key(membership_interval, key);
   if (!staged_.contains(staged_key)) cache_.store_record(membership_interval, staged_key.second, *record);
+  return record;
+}
+
+Result<Record> RecordStore::load_record(MembershipInterval membership_interval, std::string_view key,
+                                        std::string_view value) {
+  Result<Record> record = decode_record(value);
+  if (!record.ok() || record->is_confirmed || !has_confirmation_keys_) return record;
+  const auto confirmation = storage_.get(make_confirmation_key(membership_interval, key));
+  if (!confirmation.ok()) return confirmation.status();
+  record->is_confirmed = *confirmation == wire::encode(record->version);
   return record;
 }
 
@@ -147,7 +162,7 @@ Result<RecordPage> RecordStore::scan_records(MembershipInterval membership_inter
                                   page.next_key = Bytes(key);
                                   return false;
                                 }
-                                Result<Record> record = decode_record(value);
+                                Result<Record> record = load_record(membership_interval, key, value);
                                 status.Update(record.status());
                                 if (record.ok()) page.records.push_back({Bytes(key), std::move(*record)});
                                 byte_count += key.size() + value.size();
@@ -182,11 +197,23 @@ Result<Record> RecordStore::get_latest_record(MembershipInterval membership_inte
 
 void RecordStore::stage_record(Batch& batch, MembershipInterval membership_interval, std::string_view key,
                                const Record& record, bool is_new_key) {
-  batch.writes_.put(make_record_key(membership_interval, key), encode_record(record));
+  stage_value(batch, membership_interval, key, record);
   const Record previous = track_mutation(batch, {membership_interval, Bytes(key)}, record, is_new_key);
   stage_segment_checks(batch.writes_, key, previous, record);
   // A tombstone needs the entry too: it hides the writes that rank below it, and may not be on a read quorum.
   if (!previous.exists && !is_tail_stripe_key(key)) batch.writes_.put(make_storage_key(KeySpace::kKeyIndex, key), {});
+}
+
+void RecordStore::stage_value(Batch& batch, MembershipInterval membership_interval, std::string_view key,
+                              const Record& record) {
+  if (is_format4_enabled_ || !record.is_confirmed) {
+    batch.writes_.put(make_record_key(membership_interval, key), encode_record(record));
+    return;
+  }
+  Record plain = record;
+  plain.is_confirmed = false;
+  batch.writes_.put(make_record_key(membership_interval, key), encode_record(plain));
+  batch.writes_.put(make_confirmation_key(membership_interval, key), wire::encode(record.version));
 }
 
 void RecordStore::stage_unlisting(Batch& batch, std::string_view key) {
@@ -197,6 +224,7 @@ void RecordStore::stage_erasure(Batch& batch, MembershipInterval membership_inte
                                 bool erase_from_index) {
   track_mutation(batch, {membership_interval, Bytes(key)}, Record{}, /*is_new_key=*/false);
   batch.writes_.erase(make_record_key(membership_interval, key));
+  if (!is_format4_enabled_) batch.writes_.erase(make_confirmation_key(membership_interval, key));
   if (erase_from_index) stage_unlisting(batch, key);
 }
 
@@ -262,26 +290,53 @@ void RecordStore::finish_mutation(const StagedKey& key, bool is_durable) {
 }
 
 void RecordStore::confirm_record(MembershipInterval membership_interval, const Bytes& key, Version version) {
-  cache_.confirm_record(membership_interval, key, version);
   confirmations_.emplace_back(StagedKey(membership_interval, key), version);
 }
 
 void RecordStore::flush_confirmations() {
+  if (is_format4_enabled_ && has_confirmation_keys_ && !is_migrating_) migrate_confirmations();
   if (confirmations_.empty() || !std::exchange(are_confirmations_due_, true)) return;
   Batch batch;
   stage_confirmations(batch);
-  write_batch(std::move(batch), [](const Status& /*status*/) {});
+  if (!batch.is_empty()) write_batch(std::move(batch), [](const Status& /*status*/) {});
+}
+
+void RecordStore::migrate_confirmations() {
+  const Bytes prefix = make_storage_key(KeySpace::kConfirmation);
+  std::vector<Bytes> storage_keys;
+  const Status status = storage_.scan(prefix, get_prefix_end(prefix), [&](std::string_view key, auto /*value*/) {
+    storage_keys.emplace_back(key);
+    return storage_keys.size() < kMaxMigratedConfirmationCount;
+  });
+  has_confirmation_keys_ = !status.ok() || !storage_keys.empty();
+  if (storage_keys.empty()) return;
+  Batch batch;
+  for (const Bytes& storage_key : storage_keys) {
+    std::string_view key = std::string_view(storage_key).substr(prefix.size());
+    const MembershipInterval membership_interval{consume_key_part<GroupId>(key), consume_key_part<Epoch>(key)};
+    const Result<Record> record = get_latest_record(membership_interval, key);
+    if (record.ok() && record->is_confirmed) stage_value(batch, membership_interval, key, *record);
+    batch.writes_.erase(storage_key);
+  }
+  is_migrating_ = true;
+  write_batch(std::move(batch), [this](const Status& /*status*/) { is_migrating_ = false; });
 }
 
 // The flag is in no digest, counter or queue, and may be read before it is durable. So it is not tracked as a mutation.
+// Whoever then finds it set, and needs it durable, waits for an empty batch.
+void RecordStore::stage_confirmation(Batch& batch, MembershipInterval membership_interval, std::string_view key,
+                                     const Record& record) {
+  stage_value(batch, membership_interval, key, record);
+  const StagedKey staged_key(membership_interval, key);
+  cache_.confirm_record(membership_interval, staged_key.second, record.version);
+  if (const auto staged = staged_.find(staged_key); staged != staged_.end()) staged->second.record.is_confirmed = true;
+}
+
 void RecordStore::stage_confirmations(Batch& batch) {
   for (const auto& [key, version] : std::exchange(confirmations_, {})) {
     Result<Record> record = get_latest_record(key.first, key.second);
-    if (!record.ok() || record->version != version) continue;
-    record->is_confirmed = true;
-    batch.writes_.put(make_record_key(key.first, key.second), encode_record(*record));
-    cache_.confirm_record(key.first, key.second, version);
-    if (const auto staged = staged_.find(key); staged != staged_.end()) staged->second.record.is_confirmed = true;
+    if (!record.ok() || record->version != version || std::exchange(record->is_confirmed, true)) continue;
+    stage_confirmation(batch, key.first, key.second, *record);
   }
   are_confirmations_due_ = false;
 }

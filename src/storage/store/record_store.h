@@ -121,11 +121,19 @@ class RecordStore {
   Status stage_purge(Batch& batch, MembershipInterval membership_interval, Epoch purge_epoch, std::size_t max_count,
                      std::optional<Bytes>& cursor);
 
+  // Stores `record`, which must differ from the latest one of `key` only in that it is confirmed.
+  void stage_confirmation(Batch& batch, MembershipInterval membership_interval, std::string_view key,
+                          const Record& record);
+
+  // Until this call, a confirmation is stored under a key of its own, which version 0.6.0 ignores.
+  void enable_format4() { is_format4_enabled_ = true; }
+
   // Sets `is_confirmed` if the record of `key` has `version`. The flag is stored with the next batch that stores a
   // value, so that it costs no sync.
   void confirm_record(MembershipInterval membership_interval, const Bytes& key, Version version);
 
-  // Stores the confirmations that have waited for a batch since the previous call.
+  // Stores the confirmations that have waited for a batch since the previous call, and moves some from their own keys
+  // into their records.
   void flush_confirmations();
 
   // `on_durable` runs once `batch`, which may be empty, and all earlier batches are durable.
@@ -153,6 +161,9 @@ class RecordStore {
   Record track_mutation(Batch& batch, StagedKey key, const Record& record, bool is_new_key);
   void finish_mutation(const StagedKey& key, bool is_durable);
   void stage_confirmations(Batch& batch);
+  void stage_value(Batch& batch, MembershipInterval membership_interval, std::string_view key, const Record& record);
+  Result<Record> load_record(MembershipInterval membership_interval, std::string_view key, std::string_view value);
+  void migrate_confirmations();
   Status report_error(MembershipInterval membership_interval, Status status) const;
 
   Storage& storage_;
@@ -160,6 +171,9 @@ class RecordStore {
   absl::flat_hash_map<StagedKey, StagedRecord> staged_;
   std::vector<std::pair<StagedKey, Version>> confirmations_;  // Not staged yet.
   bool are_confirmations_due_ = false;
+  bool is_format4_enabled_ = false;
+  bool has_confirmation_keys_ = true;  // False only if the storage has none.
+  bool is_migrating_ = false;
   RecordCache cache_;
   UsageCounters usage_;
   bool is_usage_exact_ = false;

@@ -64,7 +64,7 @@ class RollbackRun {
         status.Update(wait_for_audit(cluster_, &StorageAudit::is_clean, kConvergenceTimeout));
       // The members beyond the commit quorum finish their syncs, so that all are holders. Late holders also
       // need the confirmations, or the fault model allows the loss of the last writes.
-      run_for(age == SnapshotAge::kLastWrites && !case_.is_detected && !case_.has_late_holders ? 2ms : 1500ms);
+      run_for(age == SnapshotAge::kLastWrites && !case_.is_detected ? 2ms : 1500ms);
     }
     return status;
   }

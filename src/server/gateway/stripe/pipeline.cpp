@@ -39,7 +39,7 @@ Pipeline::Pipeline(MapClient& map_client, std::unique_ptr<Admission> tenant_admi
       admission(std::move(tenant_admission)),
       shard_reader(map_client),
       shard_writer(map_client),
-      record_writer(map_client),
+      record_writer(map_client, &acknowledged_writes),
       write_combiner(runtime) {}
 
 Task<Result<std::unique_ptr<Ticket>>> Pipeline::acquire_ticket(const Requester& requester, const RequestStep& step,

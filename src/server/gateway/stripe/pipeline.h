@@ -85,6 +85,7 @@ struct Pipeline {
   std::unique_ptr<Admission> admission;
   ShardReader shard_reader;
   ShardWriter shard_writer;
+  AcknowledgedWrites acknowledged_writes{maps};
   RecordWriter record_writer;
   RecordSpaceCheck record_space{maps};
   StripeRestorer stripe_restorer{maps, shard_reader, shard_writer, record_writer};

@@ -364,6 +364,11 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
     if (!sources.has_read_quorum()) membership.quorum_time = kNever;
     co_return absl::UnavailableError("too few members answered");
   }
+  if (const TimePoint replay_end_time = membership.start_time + kReplayDelay;
+      own_state == MemberState::kRestarted && !sources.is_sufficient() && result.start_time < replay_end_time) {
+    co_await sleep_until(node_.runtime, replay_end_time);
+    co_return co_await ask_members(membership, std::move(request));
+  }
   result.is_partial = sources.get_source_count() + joining_nodes.size() + lost_nodes.size() < kGroupSize;
   const std::size_t moving_count = std::ranges::count_if(group.backfills, [&](const Backfill& backfill) {
     return backfill.is_source_complete && std::ranges::count(joining_nodes, group.disks[backfill.slot].node) > 0;

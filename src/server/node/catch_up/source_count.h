@@ -12,6 +12,9 @@ namespace tierq {
 // current volumes. It is the longest outage that `Backoff` always outlasts, so it delays requests but fails none.
 inline constexpr Duration kStartTimeout = 6s;
 
+// How long after their start they wait for the gateways in any case. See `AcknowledgedWrites`.
+inline constexpr Duration kReplayDelay = 250ms;
+
 // The members that have answered a merge, the merging one included.
 class SourceCount {
  public:

@@ -95,7 +95,9 @@ void ShardInventory::check_postponed_keys(Membership& membership) {
   keys.retry_time = std::min(keys.retry_time, now + kMaxPostponement);
   if (!membership.is_repair_idle() || !membership.has_merged()) return;
   if (!std::exchange(keys.is_examined, true)) {
-    keys.retry_time = std::min(keys.retry_time, now + compute_pause(membership, now));
+    // A drain ends in a moment at which no group lists its keys again. With equal periods, there might be none.
+    const Duration jitter = node_.runtime.get_random().draw_duration(Duration::zero(), kRetryInterval);
+    keys.retry_time = std::min(keys.retry_time, now + compute_pause(membership, now) + jitter);
     membership.failed_pass_count = keys.has_failed_keys ? membership.failed_pass_count + 1 : 0;
   }
   membership.last_postponed = keys;

@@ -239,17 +239,23 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
   // Later writes must stay above the replaced version, or they would look abandoned beside a member that still has it.
   if (is_newer && latest->version > request.record.version)
     claims_.add_claim(request.key, latest->version, request.record.version, node_.maps.get_map().epoch);
-  if (is_newer && request.needs_confirmation)
+  if (is_newer && request.needs_confirmation && !request.record.is_confirmed)
     node_.unconfirmed_records.add_record(request.key, request.record.get_rank());
-  // A version is committed again after some of its shards were restored.
+  const bool confirms_record = request.record.is_confirmed;
+  // A version is committed again to confirm it, and after some of its shards were restored.
   if (request.record.get_rank() == latest->get_rank()) {
     const ShardLocations locations = std::exchange(request.record, *latest).locations;
     is_newer = request.record.add_locations(locations);
+    request.record.is_confirmed |= confirms_record;
   }
   RecordStore::Batch batch;
-  if (is_newer)
-    node_.records.stage_record(batch, (*member)->membership_interval, request.key, request.record,
-                               latest->version == Version{});
+  const MembershipInterval membership_interval = (*member)->membership_interval;
+  if (is_newer) {
+    node_.records.stage_record(batch, membership_interval, request.key, request.record, latest->version == Version{});
+  } else if (confirms_record && request.record.version == latest->version && !latest->is_confirmed) {
+    node_.records.stage_confirmation(batch, membership_interval, request.key, request.record);
+  }
+  if (confirms_record) node_.unconfirmed_records.erase_entry(request.key, request.record.version);
   node_.records.write_batch(std::move(batch), [this, key_location, is_newer, responder,
                                                request = std::move(request)](const Status& status) {
     Membership* membership = node_.memberships.find_membership(key_location.get_group());

@@ -26,6 +26,9 @@ class UnconfirmedRecords {
   // Does nothing if the node's record of `key` has another version.
   void confirm_record(const Bytes& key, Version version);
 
+  // The same if the caller stores the confirmation.
+  void erase_entry(std::string_view key, Version version);
+
   [[nodiscard]] bool is_unconfirmed(std::string_view key, Version version) const;
 
  private:
@@ -36,7 +39,6 @@ class UnconfirmedRecords {
   };
 
   void erase_entry(std::list<Entry>::iterator entry);
-  void erase_entry(std::string_view key, Version version);
   Task<> run_commits();
   Task<Status> finish_commit(const Entry& entry);
 

@@ -1,5 +1,6 @@
 // `tierq node import` must decide from the map and the tenant table whether a volume is of the cluster's history.
 #include "server/node/startup/rollback_fixture.h"
+#include "server/node/startup/volume_fixture.h"
 #include "server/s3/schema.h"
 
 namespace tierq {
@@ -133,7 +134,9 @@ TEST_F(LateImportTest, RestoresTheTailStripesOfAnOverwriteButNotThoseOfADeletedO
 
 TEST_F(LateImportTest, FailsWhileTheCollectedTailStripesOfAnObjectHaveTombstones) {
   constexpr Layout kLayout{.size = 30, .modeled_size = 3 * kStripeSize};
-  const std::vector<SimDisk> volumes = roll_back_cluster([&] { expect_ok(client_->write_key(0, kLayout)); }, 2ms);
+  std::vector<SimDisk> volumes = roll_back_cluster([&] { expect_ok(client_->write_key(0, kLayout)); }, 2ms);
+  for (SimDisk& volume : volumes)
+    clear_confirmations(cluster_->get_simulator(), volume, campaign::RegisterClient::get_key_name(0));
   // The head is unconfirmed, so only its tail stripes are imported, and then collected.
   ASSERT_EQ(mistakes_->import_volume(volumes[0]).value().unconfirmed_record_count, 1);
   const auto has_tombstones = [&] {

@@ -1,5 +1,4 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <tuple>
 
@@ -51,21 +50,29 @@ TEST_P(LateHolderTest, EveryKeyIsCurrentOnceTheHoldersHaveStarted) {
 
 INSTANTIATE_TEST_SUITE_P(, LateHolderTest, testing::Values(SnapshotAge::kConfirmed, SnapshotAge::kCollected));
 
-class KnownIssueRollback : public VolumeFixture {
+// The parameter is the cluster's format version.
+class LastWriteTest : public VolumeFixture, public testing::WithParamInterface<std::uint32_t> {
  protected:
   static constexpr NodeId kSnapshotCount = 7;
 
-  // Writes a new key, stops all nodes after `delay`, and starts seven of them on snapshots without that key.
-  void start_snapshots_after_write(Duration delay, Duration outage) {
+  LastWriteTest() {
+    config_.controller.initial_format_version = GetParam();
+    config_.gateway_count = 2;
+  }
+
+  // Saves snapshots of all nodes, writes a new key through gateway 0, and stops the nodes after `delay`.
+  void stop_nodes_after_write(Duration delay) {
     start_nodes(kGroupSize);
-    for (NodeId node = 0; node < kSnapshotCount; ++node) cluster_->save_disk_snapshot(node);
+    for (NodeId node = 0; node < kGroupSize; ++node) cluster_->save_disk_snapshot(node);
     const auto writer = run_task(get_objects().create_object(make_context(), "new", Layout::for_size(1))).value();
     expect_ok(run_task(writer->write_stripe(0, "x", get_deadline())));
     expect_ok(run_task(writer->commit({}, get_deadline())));
-    run_for(delay);
+    if (delay > 0s) run_for(delay);
     for (NodeId node = 0; node < kGroupSize; ++node) kill_node(node, CrashKind::kPowerLoss);
-    run_for(outage);
-    for (NodeId node = 0; node < kSnapshotCount; ++node) restart_node(node, RestartDisk::kStale);
+  }
+
+  void start_snapshots(NodeId snapshot_count = kSnapshotCount) {
+    for (NodeId node = 0; node < snapshot_count; ++node) restart_node(node, RestartDisk::kStale);
   }
 
   void start_holders() {
@@ -74,30 +81,57 @@ class KnownIssueRollback : public VolumeFixture {
     run_for(5s);
   }
 
-  void expect_value_or_error() {
-    EXPECT_FALSE(absl::IsNotFound(run_task(get_objects().head_object(make_context(), "new")).status()));
+  void restart_writer() { expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0))); }
+
+  void expect_record(std::size_t gateway_index) {
+    RequestContext context = make_context();
+    context.deadline = cluster_->get_gateway_process(gateway_index).now() + 10s;
+    expect_ok(run_task(cluster_->get_gateway(gateway_index).get_objects().head_object(context, "new")).status());
   }
 };
 
-TEST_F(KnownIssueRollback, ARunningGatewayReadsItsWrite) {
-  start_snapshots_after_write(/*delay=*/2s, /*outage=*/0s);
-  EXPECT_NONFATAL_FAILURE(expect_value_or_error(), "IsNotFound");
+INSTANTIATE_TEST_SUITE_P(, LastWriteTest, testing::Values(kPreviousFormatVersion, kCurrentFormatVersion),
+                         testing::PrintToStringParamName());
+
+TEST_P(LastWriteTest, ARunningGatewayReadsItsWrite) {
+  stop_nodes_after_write(/*delay=*/2s);
+  start_snapshots();
+  expect_record(0);
   start_holders();
-  expect_value_or_error();
+  expect_record(0);
 }
 
-TEST_F(KnownIssueRollback, AWriteOfTheLastSecondSurvivesOnLateHolders) {
-  start_snapshots_after_write(/*delay=*/2ms, /*outage=*/0s);
+TEST_P(LastWriteTest, AnotherGatewayReadsTheWriteOfARunningOneAfterAllVolumesWereRolledBack) {
+  stop_nodes_after_write(/*delay=*/0s);
+  start_snapshots(kGroupSize);
+  expect_record(1);
+}
+
+TEST_P(LastWriteTest, AGatewayThatWasPausedDuringTheRollbackReadsItsWrite) {
+  stop_nodes_after_write(/*delay=*/0s);
+  cluster_->pause_process(cluster_->get_gateway_process(0));
+  start_snapshots(kGroupSize);
+  run_for(3s);
+  cluster_->resume_process(cluster_->get_gateway_process(0));
+  expect_record(0);
+}
+
+TEST_P(LastWriteTest, AWriteOfTheLastSecondSurvivesOnLateHolders) {
+  stop_nodes_after_write(/*delay=*/2ms);
+  restart_writer();
+  start_snapshots();
   run_for(20s);
   start_holders();
-  EXPECT_NONFATAL_FAILURE(expect_value_or_error(), "IsNotFound");
+  expect_record(0);
 }
 
-TEST_F(KnownIssueRollback, AWriteFromBeforeTheFinalizationSurvivesOnTwoHolders) {
-  config_.controller.initial_format_version = kPreviousFormatVersion;
-  start_snapshots_after_write(/*delay=*/2s, /*outage=*/20s);
+TEST_P(LastWriteTest, AnOutdatedWriteSurvivesOnTwoHolders) {
+  stop_nodes_after_write(/*delay=*/2s);
+  restart_writer();
+  run_for(20s);
+  start_snapshots();
   start_holders();
-  EXPECT_NONFATAL_FAILURE(expect_value_or_error(), "IsNotFound");
+  expect_record(0);
 }
 
 // The parameter is the number of snapshots that start 8 s before the others. The holders start 3 s after the last one.
@@ -132,6 +166,7 @@ class VolumeImportTest : public VolumeFixture {
     for (NodeId node = 0; node < kGroupSize; ++node) cluster_->save_disk_snapshot(node);
     write_all_keys();
     run_for(delay);
+    expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0)));  // It would commit its writes again.
     std::vector<SimDisk> volumes;
     for (NodeId node = 0; node < kGroupSize; ++node) {
       kill_node(node);
@@ -161,7 +196,8 @@ TEST_F(VolumeImportTest, RestoresConfirmedRecordsThatAllMembersLackAndKeepsLater
 }
 
 TEST_F(VolumeImportTest, TakesUnconfirmedRecordsOnlyFromTheLatestVolumes) {
-  const std::vector<SimDisk> volumes = roll_back_all_volumes(2ms);
+  std::vector<SimDisk> volumes = roll_back_all_volumes(2ms);
+  for (SimDisk& volume : volumes) clear_confirmations(cluster_->get_simulator(), volume);
   EXPECT_GT(import_volume(volumes[0]).value().unconfirmed_record_count, 0);
   expect_ok(campaign::OperatorMistakes(*cluster_).import_volumes(volumes, {.is_latest = true}));
   read_all_keys();

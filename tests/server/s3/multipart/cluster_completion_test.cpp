@@ -252,7 +252,7 @@ TEST_F(ClusterCompletionTest, APutThatSeesAnUnconfirmedManifestLeavesItsUploadOp
   Simulator& simulator = cluster_->get_simulator();
   const ClusterMap map = simulator.run_task(cluster_->get_admin().fetch_map()).value();
   std::set<std::string> results;
-  for (Duration delay = 0ms; delay < 30ms; delay += 100us) {
+  for (Duration delay = 0ms; delay < 30ms; delay += 20us) {
     const auto [path, call] = prepare_completion(fmt::format("/bucket/key{}", delay.count()), {});
     SimProcess& gateway = cluster_->get_gateway_process(1);
     {

@@ -1,0 +1,181 @@
+#include "storage/protocol/acknowledged_writes.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/codec.h"
+#include "runtime/concurrent_loop.h"
+#include "storage/protocol/abandoned_write.h"
+#include "storage/protocol/commit_round.h"
+#include "storage/protocol/node_health.h"
+#include "storage/store/key_location.h"
+
+namespace tierq {
+namespace {
+
+// A commit quorum that votes this long after a write has had several turns to report its write counts.
+constexpr Duration kReportDuration = 2s;
+
+// Beyond this size, a new write replaces the oldest ones of its group.
+constexpr std::size_t kMaxByteCount = 16 * kMiB;
+
+constexpr std::size_t kMaxConcurrency = 8;  // Of groups, and of the writes of each.
+constexpr Duration kAttemptTimeout = 500ms;
+
+// The first attempt after a restart may only find that its connections have ended.
+constexpr Duration kMinRetryDelay = 5ms;
+constexpr Duration kMaxRetryDelay = 1s;
+
+}  // namespace
+
+AcknowledgedWrites::AcknowledgedWrites(MapClient& maps)
+    : maps_(maps), runtime_(maps.get_client().get_runtime()), replay_signal_(runtime_) {
+  maps.add_listener([this] { handle_map_change(); });
+  handle_map_change();
+  tasks_.spawn(run_replays());
+}
+
+void AcknowledgedWrites::add_write(const Bytes& key, const Record& record, Epoch group_epoch, TimePoint commit_time) {
+  const GroupId group = KeyLocation(key, writes_.size()).get_group();
+  std::vector<Write>& writes = writes_[group];
+  auto end = writes.begin();
+  while (end != writes.end() &&
+         (byte_count_ > kMaxByteCount || end->acknowledgement_time + kReportDuration <= commit_time))
+    byte_count_ -= (end++)->get_size();
+  writes.erase(writes.begin(), end);
+  insert_write(group, {key, wire::encode(record), record.version.epoch, group_epoch, runtime_.now()});
+  if (group_epoch != maps_.get_map().get_group_epoch(group)) check_group(group);
+}
+
+void AcknowledgedWrites::insert_write(GroupId group, Write write) {
+  byte_count_ += write.get_size();
+  writes_[group].push_back(std::move(write));
+}
+
+void AcknowledgedWrites::handle_map_change() {
+  const ClusterMap& map = maps_.get_map();
+  // After a recovery, a tenant id may name another tenant.
+  const bool is_recovered = std::exchange(incarnation_id_, maps_.get_incarnation_id()) != maps_.get_incarnation_id();
+  const bool is_regrouped = is_recovered || writes_.size() != map.groups.size();
+  if (is_regrouped) {
+    std::vector<std::vector<Write>> previous =
+        std::exchange(writes_, std::vector<std::vector<Write>>(map.groups.size()));
+    for (auto& [group, replay] : std::exchange(replays_, {})) previous.push_back(std::move(replay.writes));
+    maps_.set_read_barrier(nullptr);
+    byte_count_ = 0;
+    if (is_recovered) previous.clear();
+    for (std::vector<Write>& writes : previous) {
+      for (Write& write : writes) {
+        const GroupId group = KeyLocation(write.key, writes_.size()).get_group();
+        insert_write(group, std::move(write));
+      }
+    }
+  }
+  const auto has_restarted = [&](const NodeInfo& node) { return node.boot_epoch > checked_epoch_; };
+  if (is_regrouped || std::ranges::any_of(map.nodes, has_restarted)) {
+    for (GroupId group = 0; group < writes_.size(); ++group) check_group(group);
+  }
+  checked_epoch_ = map.epoch;
+  if (!replays_.empty()) replay_signal_.notify();
+}
+
+bool AcknowledgedWrites::needs_replay(GroupId group, const Write& write) const {
+  const ClusterMap& map = maps_.get_map();
+  const auto has_restarted = [&](DiskId disk) { return map.nodes[disk.node].boot_epoch > write.group_epoch; };
+  return std::cmp_greater(std::ranges::count_if(map.groups[group].disks, has_restarted), kMaxFaultCount);
+}
+
+void AcknowledgedWrites::check_group(GroupId group) {
+  if (std::ranges::none_of(writes_[group], [&](const Write& write) { return needs_replay(group, write); })) return;
+  for (Write& write : std::exchange(writes_[group], {})) {
+    byte_count_ -= write.get_size();
+    replays_[group].writes.push_back(std::move(write));
+  }
+  maps_.set_read_barrier(this);
+  replay_signal_.notify();
+}
+
+// Other gateways may read at any time, so the replays do not wait for a read of this one.
+Task<> AcknowledgedWrites::run_replays() {
+  for (Duration delay = kMinRetryDelay;;) {
+    (co_await try_pass(std::nullopt, kNever)).IgnoreError();
+    const bool has_changed = co_await replay_signal_.wait_until(replays_.empty() ? kNever : runtime_.now() + delay);
+    delay = has_changed ? kMinRetryDelay : std::min(2 * delay, kMaxRetryDelay);
+  }
+}
+
+Task<Status> AcknowledgedWrites::try_pass(std::optional<GroupId> group, TimePoint deadline) {
+  std::vector<GroupId> groups;
+  if (!group) {
+    for (const auto& [pending_group, replay] : replays_) groups.push_back(pending_group);
+  } else if (replays_.contains(*group)) {
+    groups.push_back(*group);
+  } else {
+    co_return absl::OkStatus();
+  }
+  const std::size_t group_count = writes_.size();
+  (co_await run_concurrently(runtime_, groups.size(), kMaxConcurrency, [&](std::size_t index) {
+    return replay_group(groups[index], deadline);
+  })).IgnoreError();
+  if (group && group_count == writes_.size() ? !replays_.contains(*group) : replays_.empty())
+    co_return absl::OkStatus();
+  co_return absl::UnavailableError("too few members of a restarted group have this gateway's last writes");
+}
+
+// Never fails, since a member that is catching up stores a record although it gives no vote.
+Task<Status> AcknowledgedWrites::replay_group(GroupId group, TimePoint deadline) {
+  const ClusterMap& map = maps_.get_map();
+  auto replay = replays_.find(group);
+  if (replay == replays_.end() || replay->second.is_running) co_return absl::OkStatus();
+  const auto is_reachable = [&](DiskId disk) { return check_node_responsive(maps_, disk.node); };
+  if (std::cmp_less(std::ranges::count_if(map.groups[group].disks, is_reachable), kReadQuorum))
+    co_return absl::OkStatus();
+
+  replay->second.is_running = true;
+  const absl::Cleanup end_replay = [this, group] {
+    if (const auto entry = replays_.find(group); entry != replays_.end()) entry->second.is_running = false;
+  };
+  const std::vector<Write> writes = replay->second.writes;
+  (co_await run_concurrently(runtime_, writes.size(), kMaxConcurrency, [&](std::size_t index) {
+    return finish_write(group, writes[index], deadline);
+  })).IgnoreError();
+  co_return absl::OkStatus();
+}
+
+Task<Status> AcknowledgedWrites::finish_write(GroupId group, const Write& write, TimePoint deadline) {
+  const ClusterMap& map = maps_.get_map();
+  if (!replays_.contains(group)) co_return absl::CancelledError("the groups have changed");
+  const Epoch group_epoch = map.get_group_epoch(group);
+  // Every member has had a record from before `tombstone_epoch`, and its key may have been deleted without a trace.
+  const bool is_expired = write.version_epoch < map.tombstone_epoch;
+  if (!is_expired) {
+    const bool is_stored = co_await replay_write(write, group_epoch, deadline);
+    if (!is_stored) co_return absl::OkStatus();
+  }
+
+  const auto replay = replays_.find(group);
+  if (replay == replays_.end() || group_epoch != map.get_group_epoch(group)) co_return absl::OkStatus();
+  std::vector<Write>& pending = replay->second.writes;
+  const auto entry = std::ranges::find_if(pending, [&](const Write& other) {
+    return other.encoded_record == write.encoded_record && other.key == write.key;
+  });
+  if (entry == pending.end()) co_return absl::OkStatus();
+  if (!is_expired)
+    insert_write(group, {write.key, write.encoded_record, write.version_epoch, group_epoch, runtime_.now()});
+  pending.erase(entry);
+  if (pending.empty()) replays_.erase(replay);
+  if (replays_.empty()) maps_.set_read_barrier(nullptr);
+  co_return absl::OkStatus();
+}
+
+Task<bool> AcknowledgedWrites::replay_write(const Write& write, Epoch group_epoch, TimePoint deadline) {
+  const CommitRecord request{.key = write.key,
+                             .group_epoch = group_epoch,
+                             .record = wire::decode<Record>(write.encoded_record).value_or(Record{}),
+                             .is_write_back = true};
+  CommitRound round(maps_, request, {});
+  const TimePoint end_time = runtime_.now() + maps_.get_retry_budget().extend_timeout(kAttemptTimeout);
+  const Status status = co_await round.collect_votes(kReadQuorum, std::min(deadline, end_time));
+  co_return status.ok();
+}
+
+}  // namespace tierq

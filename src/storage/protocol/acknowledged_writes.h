@@ -1,0 +1,67 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <vector>
+
+#include "control/client/map_client.h"
+#include "control/client/read_barrier.h"
+#include "runtime/signal.h"
+#include "storage/store/record.h"
+
+namespace tierq {
+
+// A gateway thread's last writes in each group. Until the holders have reported their write counts, nothing else can
+// notice that all their volumes were rolled back. So once three members of a group have restarted, the thread commits
+// these records again, and reads nothing of the group before a read quorum has them. See spec/confirmation.pml.
+class AcknowledgedWrites final : private ReadBarrier {
+ public:
+  // The listeners of `maps` must not run after the destruction.
+  explicit AcknowledgedWrites(MapClient& maps);
+  ~AcknowledgedWrites() { maps_.set_read_barrier(nullptr); }
+
+  // A commit quorum has voted for `record` in `group_epoch`, in a round that began at `commit_time` or later.
+  void add_write(const Bytes& key, const Record& record, Epoch group_epoch, TimePoint commit_time);
+
+ private:
+  struct Write {
+    Bytes key;
+    Bytes encoded_record;
+    Epoch version_epoch = 0;
+    Epoch group_epoch = 0;  // In which a quorum last had the record.
+    TimePoint acknowledgement_time;
+
+    [[nodiscard]] std::size_t get_size() const { return sizeof(Write) + key.size() + encoded_record.size(); }
+  };
+
+  // The writes of a group that wait for their replay.
+  struct Replay {
+    std::vector<Write> writes;
+    bool is_running = false;
+  };
+
+  Task<Status> try_pass(std::optional<GroupId> group, TimePoint deadline) override;
+
+  void handle_map_change();
+  void insert_write(GroupId group, Write write);
+  void check_group(GroupId group);
+  [[nodiscard]] bool needs_replay(GroupId group, const Write& write) const;
+  Task<> run_replays();
+  Task<Status> replay_group(GroupId group, TimePoint deadline);
+  Task<Status> finish_write(GroupId group, const Write& write, TimePoint deadline);
+
+  // Yields true if a read quorum has the record or a later one.
+  Task<bool> replay_write(const Write& write, Epoch group_epoch, TimePoint deadline);
+
+  MapClient& maps_;
+  Runtime& runtime_;
+  std::vector<std::vector<Write>> writes_;  // By group.
+  std::size_t byte_count_ = 0;              // Of `writes_`.
+  absl::btree_map<GroupId, Replay> replays_;
+  std::uint64_t incarnation_id_ = 0;
+  Epoch checked_epoch_ = 0;
+  Signal replay_signal_;
+  TaskScope tasks_;
+};
+
+}  // namespace tierq
