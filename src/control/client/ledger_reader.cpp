@@ -33,8 +33,8 @@ std::vector<NodeId> draw_candidates(const ClusterMap& map, Random& random) {
 
 }  // namespace
 
-void LedgerReader::start_polling(const ControllerLink* link) {
-  if (tasks_.is_empty()) tasks_.spawn(poll_nodes(link));
+void LedgerReader::start_polling(ControllerFinder find_controller) {
+  if (tasks_.is_empty()) tasks_.spawn(poll_nodes(std::move(find_controller)));
 }
 
 void LedgerReader::poll_early() {
@@ -66,9 +66,9 @@ void LedgerReader::accept_ledger(LedgerVersion version, std::optional<UsageLedge
 }
 
 // The polls overlap, so that a silent node delays no other.
-Task<> LedgerReader::poll_nodes(const ControllerLink* link) {
+Task<> LedgerReader::poll_nodes(ControllerFinder find_controller) {
   while (true) {
-    tasks_.spawn(fetch_ledger(link != nullptr && !ledger_.frozen.empty() ? link->get_peer() : nullptr));
+    tasks_.spawn(fetch_ledger(ledger_.frozen.empty() ? nullptr : find_controller()));
     co_await sleep_for(runtime_, kPollInterval);
   }
 }
@@ -79,9 +79,12 @@ Task<> LedgerReader::fetch_ledger(rpc::Peer* controller) {
   // Frozen groups may be cut off only from the keeper, and have one of their own.
   for (const FrozenGroups& frozen : ledger_.frozen) {
     Random& random = runtime_.get_random();
-    const Group& group = map_.groups.at(frozen.groups[random.draw_below(frozen.groups.size())]);
-    nodes.push_back(group.disks[random.draw_below(kGroupSize)].node);
+    const GroupId group = frozen.groups[random.draw_below(frozen.groups.size())];
+    if (group < map_.groups.size()) nodes.push_back(map_.groups[group].disks[random.draw_below(kGroupSize)].node);
   }
+  // A controller's map is emptied when its consensus store is restored.
+  const auto is_unknown = [this](std::uint32_t node) { return node >= map_.nodes.size(); };
+  std::erase_if(nodes, is_unknown);
   const TimePoint start_time = poll_time_ = runtime_.now();
   rpc::CallSet<control::GetUsageLedger> calls(client_);
   for (const NodeId node : nodes) calls.start_call(node, get_node_peer_(node), {version_});
@@ -90,6 +93,7 @@ Task<> LedgerReader::fetch_ledger(rpc::Peer* controller) {
     if (!outcome->result.ok()) continue;
     auto& [state, ledger] = *outcome->result;
     const bool is_node = outcome->tag != kControllerTag;
+    if (is_node && is_unknown(outcome->tag)) continue;
     const bool is_recent = state.age && *state.age <= kMaxSourceAge;
     // The node may have returned after all the nodes with this ledger have failed. A controller with a recent ledger
     // reads the next one itself.

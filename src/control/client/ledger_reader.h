@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "base/task.h"
-#include "control/client/controller_link.h"
 #include "control/client/quota_messages.h"
 #include "net/rpc/client.h"
 
@@ -15,6 +14,7 @@ namespace tierq {
 class LedgerReader {
  public:
   using PeerGetter = std::function<rpc::Peer&(NodeId)>;
+  using ControllerFinder = std::function<rpc::Peer*()>;  // May return null.
 
   // Runs before `ledger` replaces the copy, which `get_ledger` and `get_measurement_time` still describe.
   using Listener = std::function<void(const UsageLedger& ledger)>;
@@ -27,9 +27,9 @@ class LedgerReader {
         get_node_peer_(std::move(get_node_peer)),
         on_replacement_(std::move(on_replacement)) {}
 
-  // Does nothing if the reader polls already. While groups are frozen, it also polls the controller of `link`, unless
-  // that is null.
-  void start_polling(const ControllerLink* link);
+  // Does nothing if the reader polls already. While groups are frozen, it also polls the controller that
+  // `find_controller` returns.
+  void start_polling(ControllerFinder find_controller);
 
   // Polls now, unless the last poll is very recent. For a request that waits for a newer ledger.
   void poll_early();
@@ -45,7 +45,7 @@ class LedgerReader {
   [[nodiscard]] TimePoint get_measurement_time() const { return measurement_time_; }
 
  private:
-  Task<> poll_nodes(const ControllerLink* link);
+  Task<> poll_nodes(ControllerFinder find_controller);
   Task<> fetch_ledger(rpc::Peer* controller);
   void accept_ledger(LedgerVersion version, std::optional<UsageLedger> ledger, TimePoint measurement_time);
 

@@ -730,6 +730,11 @@ class TwoCellQuotaTest : public CellOutageQuotaTest {
     run_for(15s);
   }
 
+  void stop_nodes_and_gateway() {
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) kill_node(node);
+    cluster_->kill_process(cluster_->get_gateway_process(0));
+  }
+
   void partition_cell_from(SimProcess& process) {
     for (const NodeId node : cell_nodes_)
       cluster_->get_simulator().get_network().add_partition({&process}, {&cluster_->get_node_process(node)});
@@ -894,22 +899,83 @@ TEST_F(TwoCellQuotaTest, CountsACellAfterAllNodesAndGatewaysThatKnewItsBytesHave
   expect_refusal(try_available_write());
 }
 
+// No controller can lead, because the consensus store is out of space. The followers keep the ledger in memory.
+TEST_F(TwoCellQuotaTest, CountsACellThatTookWritesWithoutALeader) {
+  kill_cell();
+  cluster_->get_consensus().set_out_of_space(true);
+  run_for(15s);
+  ASSERT_FALSE(cluster_->find_leader());
+  add_objects(100);
+  run_for(5s);
+  stop_nodes_and_gateway();
+  cluster_->get_consensus().set_out_of_space(false);
+  restart_cell();
+  run_for(15s);
+  restart_gateway();
+  expect_refusal(try_available_write());
+}
+
+// The follower stops too, so the ledger survives only in the consensus store.
+TEST_F(TwoCellQuotaTest, CountsACellThatOnlyAFollowerCouldReach) {
+  kill_cell();
+  const std::size_t follower = find_follower();
+  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index) {
+    if (index == follower) continue;
+    SimProcess* controller = &cluster_->get_controller_process(index);
+    cluster_->get_simulator().get_network().add_partition({controller}, {&cluster_->get_gateway_process(0)});
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node)
+      cluster_->get_simulator().get_network().add_partition({controller}, {&cluster_->get_node_process(node)});
+  }
+  add_objects(100);
+  run_for(3s);
+  stop_nodes_and_gateway();
+  cluster_->heal_partitions();
+  restart_controllers();
+  restart_cell();
+  run_for(15s);
+  restart_gateway();
+  expect_refusal(try_available_write());
+}
+
 using KnownIssueTwoCellQuota = TwoCellQuotaTest;
 
-TEST_F(KnownIssueTwoCellQuota, CountsACellThatTookWritesWithoutALeader) {
+TEST_F(KnownIssueTwoCellQuota, CountsACellThatTookWritesWithoutAController) {
   kill_cell();
   for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
     cluster_->kill_process(cluster_->get_controller_process(index));
   add_objects(100);
   run_for(5s);
-  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) kill_node(node);
-  cluster_->kill_process(cluster_->get_gateway_process(0));
+  stop_nodes_and_gateway();
   restart_controllers();
   restart_cell();
   run_for(15s);
   restart_gateway();
   const Status status = try_available_write();
   EXPECT_NONFATAL_FAILURE(expect_refusal(status), "OK");
+}
+
+// The two runs of the proof in docs/failures.md. In both, the remaining cell must accept writes, and it then counts
+// the other cell's bytes as soon as that returns.
+class UnreportedCellQuotaTest : public TwoCellQuotaTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(ObjectCounts, UnreportedCellQuotaTest, testing::Values(0, 100));
+
+TEST_P(UnreportedCellQuotaTest, WritesThatReachedNoOtherProcessCountWhenTheirCellReturns) {
+  kill_cell();
+  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
+    cluster_->kill_process(cluster_->get_controller_process(index));
+  add_objects(GetParam());
+  run_for(5s);
+  stop_nodes_and_gateway();
+  restart_controllers();
+  restart_cell();
+  run_for(15s);
+  restart_gateway();
+  expect_ok(try_available_write());
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+    if (std::ranges::count(cell_nodes_, node) == 0) restart_node(node);
+  }
+  run_for(15s);
+  GetParam() == 0 ? expect_ok(try_available_write()) : expect_refusal(try_available_write());
 }
 
 // The parameter tells whether the controllers are cut off from all nodes while the cell takes the writes.
@@ -921,8 +987,7 @@ TEST_P(StoppedCellQuotaTest, CountsACellAfterEveryProcessHasStopped) {
   if (GetParam()) partition_controllers_from_nodes();
   add_objects(99);
   run_for(5s);
-  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) kill_node(node);
-  cluster_->kill_process(cluster_->get_gateway_process(0));
+  stop_nodes_and_gateway();
   cluster_->heal_partitions();
   restart_controllers();
   restart_cell();

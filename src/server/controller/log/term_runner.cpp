@@ -63,7 +63,6 @@ Task<> TermRunner::run_terms() {
     on_change_(Change::kElection);
     co_await run_term();
     runtime_.get_logger().info("no longer leading at epoch {}", state_.get_map().epoch);
-    ledger_store_.reset();
     tenant_administrator_.reset();
     remover_.reset();
     prober_.reset();
@@ -76,7 +75,6 @@ Task<> TermRunner::run_terms() {
 
 // After a recovery, this also ends the work that began under the replaced state.
 void TermRunner::start_leader(Duration leaderless_time) {
-  ledger_store_.reset();
   tenant_administrator_.reset();
   leader_.emplace(config_, client_, state_, leaderless_time);
   prober_.emplace(client_, state_.get_map());
@@ -194,6 +192,7 @@ void TermRunner::run_tick() {
   const Duration elapsed = std::min(now - std::exchange(last_tick_time_, now), 2 * kTickInterval);
   on_change_(Change::kTime);
   age_epochs(now);
+  update_ledger_store();
   if (!leader_) {
     leading_tick_time_ = kNever;
     return;
@@ -203,7 +202,6 @@ void TermRunner::run_tick() {
     if (previous_time < now - kMaxLeadingGap) leader_->get_maps().start_grace_period(now - previous_time - elapsed);
   }
   if (is_leader() && !is_isolated()) leader_->get_maps().advance_time(elapsed);
-  update_ledger_store();
   leader_->send_due_replies();
   leader_->get_health().take_sample(now);
   leader_->get_activity().take_sample(now);
@@ -211,10 +209,14 @@ void TermRunner::run_tick() {
 }
 
 void TermRunner::update_ledger_store() {
-  if (state_.get_quotas().empty() || state_.get_map().groups.empty() || is_rolled_back()) {
+  if (state_.get_quotas().empty() || state_.get_map().groups.empty() || is_rolled_back() ||
+      (ledger_store_ && !ledger_store_->matches_state())) {
     ledger_store_.reset();
-  } else if (!ledger_store_) {
-    ledger_store_.emplace(client_, store_, config_.key_prefix, state_);
+  } else if (!ledger_store_ && has_caught_up()) {
+    ledger_store_.emplace(client_, store_, config_.key_prefix, state_, [this]() -> rpc::Peer* {
+      const std::string& address = log_.get_head().leader_address;
+      return address.empty() || address == config_.advertised_address ? nullptr : &client_.get_peer(address);
+    });
   }
 }
 

@@ -40,7 +40,7 @@ class TermRunner {
   Leader* find_leader() { return leader_ ? &*leader_ : nullptr; }
   TenantAdministrator* find_tenant_administrator() { return tenant_administrator_ ? &*tenant_administrator_ : nullptr; }
 
-  // Also null while no tenant has a quota.
+  // Null while no tenant has a quota.
   LedgerReader* find_ledger_reader() { return ledger_store_ ? &ledger_store_->get_reader() : nullptr; }
 
   // Call for a message whose sender had heard this controller.

@@ -1,9 +1,8 @@
 #include "server/controller/tenants/ledger_store.h"
 
-#include "base/checksum.h"
-#include "base/codec.h"
 #include "control/client/map_client.h"
 #include "runtime/signal.h"
+#include "server/controller/tenants/stored_ledger.h"
 
 namespace tierq {
 namespace {
@@ -11,64 +10,67 @@ namespace {
 constexpr Duration kSaveInterval = 250ms;
 constexpr Duration kStoreTimeout = 2s;
 
-struct StoredLedger {
-  std::uint64_t cluster_id = 0;
-  LedgerVersion version;
-  UsageLedger ledger;
-};
+// While the nodes supply no ledger of this age, or only one with frozen groups, another controller may have saved a
+// newer one. The stored ledger is then read again at this interval.
+constexpr Duration kReloadInterval = 2s;
 
 }  // namespace
 
-LedgerStore::LedgerStore(rpc::Client& client, ConsensusStore& store, const std::string& key_prefix, ControlState& state)
+LedgerStore::LedgerStore(rpc::Client& client, ConsensusStore& store, const std::string& key_prefix, ControlState& state,
+                         LedgerReader::ControllerFinder find_leader)
     : runtime_(client.get_runtime()),
       store_(store),
       key_(key_prefix + "usage"),
-      map_(state.get_map()),
+      state_(state),
       reader_(
-          client, map_,
-          [&client, &state](NodeId node) -> rpc::Peer& {
-            const std::uint64_t incarnation_id = state.get_map_feed().get_history().lineage.incarnation_id;
-            return client.get_peer(state.get_map().nodes[node].address, get_server_name(node, incarnation_id));
+          client, state.get_map(),
+          [this, &client](NodeId node) -> rpc::Peer& {
+            return client.get_peer(state_.get_map().nodes[node].address, get_server_name(node, incarnation_id_));
           },
           [](const UsageLedger& /*ledger*/) {}) {
-  reader_.start_polling(nullptr);
+  reader_.start_polling(std::move(find_leader));
   tasks_.spawn(maintain_stored_ledger());
 }
 
-// After a failure, an earlier leader or the failed transaction itself may have written the key.
+std::uint64_t LedgerStore::get_incarnation_id() const {
+  return state_.get_map_feed().get_history().lineage.incarnation_id;
+}
+
+bool LedgerStore::matches_state() const {
+  return state_.get_map().cluster_id == cluster_id_ && get_incarnation_id() == incarnation_id_;
+}
+
+// After a failure, another controller or the failed transaction itself may have written the key.
 Task<> LedgerStore::maintain_stored_ledger() {
   Result<Revision> revision = absl::UnknownError("not loaded");
+  TimePoint load_time = runtime_.now();
   while (true) {
-    if (!revision.ok()) revision = co_await load_ledger();
-    if (revision.ok() && reader_.get_version() > stored_version_ && !reader_.get_ledger().frozen.empty())
-      revision = co_await save_ledger(*revision);
+    const TimePoint min_time = runtime_.now() - kReloadInterval;
+    const bool has_outage = !reader_.get_ledger().frozen.empty() || reader_.get_measurement_time() < min_time;
+    if (!revision.ok() || (has_outage && load_time < min_time)) {
+      load_time = runtime_.now();
+      revision = co_await adopt_stored_ledger();
+    }
+    if (revision.ok() && reader_.get_version() > stored_version_ && !reader_.get_ledger().frozen.empty()) {
+      stored_version_ = reader_.get_version();
+      StoredLedger stored{cluster_id_, stored_version_, reader_.get_ledger()};
+      revision = co_await save_ledger(store_, key_, *revision, std::move(stored), runtime_.now() + kStoreTimeout);
+    }
     co_await sleep_for(runtime_, kSaveInterval);
   }
 }
 
-// A damaged value, or one of another cluster, counts as none.
-Task<Result<Revision>> LedgerStore::load_ledger() {
-  const auto entries = co_await store_.read_range(KeyRange::for_key(key_), 1, runtime_.now() + kStoreTimeout);
-  if (!entries.ok()) co_return entries.status();
+// The ledger of another cluster counts as none.
+Task<Result<Revision>> LedgerStore::adopt_stored_ledger() {
+  Result<LoadedLedger> loaded = co_await load_ledger(store_, key_, runtime_.now() + kStoreTimeout);
+  if (!loaded.ok()) co_return loaded.status();
   stored_version_ = {};
-  if (entries->empty()) co_return Revision{0};
-  std::optional<StoredLedger> stored = wire::decode<StoredLedger>(entries->front().value);
-  if (stored && stored->cluster_id == map_.cluster_id &&
-      stored->version.checksum == compute_crc32c(wire::encode(stored->ledger))) {
+  if (std::optional<StoredLedger>& stored = loaded->stored; stored && stored->cluster_id == cluster_id_) {
     stored_version_ = stored->version;
     const TimePoint time = runtime_.now() - kMaxUsageChangeAge;
     reader_.store_ledger({std::nullopt, stored->version, std::move(stored->ledger), time.time_since_epoch()});
   }
-  co_return entries->front().revision;
-}
-
-Task<Result<Revision>> LedgerStore::save_ledger(Revision revision) {
-  stored_version_ = reader_.get_version();
-  Transaction transaction{.guard_key = key_, .guard_revision = revision};
-  transaction.writes.push_back(
-      {key_, wire::encode(StoredLedger{map_.cluster_id, stored_version_, reader_.get_ledger()})});
-  if ((2 * key_.size()) + transaction.writes.front().value.size() > kMaxTransactionSize) co_return revision;
-  co_return co_await store_.commit_transaction(std::move(transaction), runtime_.now() + kStoreTimeout);
+  co_return loaded->revision;
 }
 
 }  // namespace tierq

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "control/client/controller_link.h"
 #include "runtime/signal.h"
 
 namespace tierq {
@@ -33,7 +34,7 @@ bool QuotaGuard::needs_ledger(const RequestContext& context, GroupId group) cons
 }
 
 Task<Status> QuotaGuard::wait_for_ledger(const RequestContext& context, GroupId group) {
-  reader_.start_polling(&maps_.get_controller_link());
+  reader_.start_polling([this] { return maps_.get_controller_link().get_peer(); });
   const TimePoint deadline = std::min(context.deadline, runtime_.now() + kMaxWaitTime);
   for (Duration delay = 1ms; needs_ledger(context, group); delay = std::min(2 * delay, kRetryDelay)) {
     if (runtime_.now() >= deadline)

@@ -38,7 +38,13 @@ Task<Result<UploadGarbage>> find_garbage(TenantStore& store, UniqueId upload_id,
     co_return status;
   if (upload.parts.empty() || upload.has_marker()) co_return UploadGarbage{upload_id};
   if (record->exists) co_return find_replaced_attempts(upload);
-  co_return co_await find_unreferenced_keys(store, std::move(upload));
+  UploadGarbage all_keys{upload_id, UploadPhase::kUnreferenced};
+  for (const ListedPartKey& part : upload.parts) all_keys.byte_count += part.byte_count;
+  Result<UploadGarbage> garbage = co_await find_unreferenced_keys(store, std::move(upload));
+  // No object refers to an aborted upload, so only the deletion waits for the group of the object's key.
+  if (!absl::IsUnavailable(garbage.status()) || !is_abort_tombstone(*record)) co_return garbage;
+  is_partial = true;
+  co_return all_keys;
 }
 
 // A full cluster may refuse the entry, and needs the deletion all the more.

@@ -140,6 +140,30 @@ TEST_F(CollectionTest, NoPartIsDeletedOrForgottenWhileTheGroupOfAnotherIsUnavail
   expect_all_collected();
 }
 
+TEST_F(CollectionTest, PartsOfAnAbortedUploadStopCountingWhileTheGroupOfItsObjectIsUnavailable) {
+  const auto no_fault = std::exchange(store.get_fault, [](Step /*step*/, const Bytes& key) {
+    return key.starts_with('o') ? absl::UnavailableError("a group has no quorum") : absl::OkStatus();
+  });
+  ASSERT_EQ(get_outcome({"DELETE", upload}), "204");
+  simulator.run_for(2s);
+  EXPECT_EQ(sum_part_bytes(), 0);
+  store.get_fault = no_fault;
+  simulator.run_for(3 * kDeletedPartsDelay);
+  expect_all_collected();
+}
+
+// The unavailable group's bytes stay in the ledger, so a deletion would subtract the part twice.
+TEST_F(CollectionTest, NoPartIsDeletedWhileAnUnavailableEntrySubtractsIt) {
+  ASSERT_EQ(get_outcome({"DELETE", upload}), "204");
+  simulator.run_for(2s);
+  store.get_fault = [](Step /*step*/, const Bytes& key) {
+    return key.starts_with('g') ? absl::UnavailableError("a group has no quorum") : absl::OkStatus();
+  };
+  ASSERT_EQ(get_outcome({"DELETE", upload}), "NoSuchUpload");
+  simulator.run_for(3 * kPartSweepInterval);
+  EXPECT_EQ(sum_part_bytes(), 0);
+}
+
 using KnownIssueCollection = CollectionTest;
 
 TEST_F(KnownIssueCollection, PartsStopCountingWhileTheGroupOfTheirEntryIsUnavailable) {
@@ -147,6 +171,16 @@ TEST_F(KnownIssueCollection, PartsStopCountingWhileTheGroupOfTheirEntryIsUnavail
     return key.starts_with('g') ? absl::UnavailableError("a group has no quorum") : absl::OkStatus();
   };
   ASSERT_EQ(get_outcome({"DELETE", upload}), "204");
+  simulator.run_for(3 * kDeletedPartsDelay);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sum_part_bytes(), 0), "sum_part_bytes");
+}
+
+TEST_F(KnownIssueCollection, PartsOfADeletedObjectStopCountingWhileTheGroupOfItsUploadIsUnavailable) {
+  ASSERT_EQ(get_outcome(completion), "200");
+  store.get_fault = [](Step /*step*/, const Bytes& key) {
+    return key.starts_with('u') ? absl::UnavailableError("a group has no quorum") : absl::OkStatus();
+  };
+  ASSERT_EQ(get_outcome({"DELETE", "/bucket/key"}), "204");
   simulator.run_for(3 * kDeletedPartsDelay);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sum_part_bytes(), 0), "sum_part_bytes");
 }
