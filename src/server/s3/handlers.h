@@ -14,6 +14,10 @@ Task<Result<Response>> get_bucket_location(Operation& operation);
 Task<Result<Response>> get_bucket_versioning(Operation& operation);
 Task<Result<Response>> get_acl(Operation& operation);  // Of a bucket or an object.
 
+// default_configuration.cpp: the configurations that no request can set
+Task<Result<Response>> get_default_configuration(Operation& operation);
+Task<Result<Response>> delete_default_configuration(Operation& operation);
+
 // list_handlers.cpp
 Task<Result<Response>> list_objects_v1(Operation& operation);
 Task<Result<Response>> list_objects_v2(Operation& operation);

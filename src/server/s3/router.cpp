@@ -15,7 +15,7 @@ enum class Resource : std::uint8_t { kService, kBucket, kObject };
 struct Route {
   std::string_view method;
   Resource resource;
-  std::string_view selector;    // The query parameter that selects the operation, if any.
+  std::string_view selector;    // The query parameters of which one selects the operation, if any.
   std::string_view parameters;  // The other accepted ones, separated by spaces.
   OperationHandler* handler;
   bool is_copy = false;
@@ -44,6 +44,13 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", kBucket, "location", "", get_bucket_location},
     {"GET", kBucket, "versioning", "", get_bucket_versioning},
     {"GET", kBucket, "acl", "", get_acl},
+    {"GET", kBucket,
+     "accelerate encryption logging notification object-lock ownershipControls policy policyStatus "
+     "publicAccessBlock replication requestPayment website",
+     "", get_default_configuration},
+    {"GET", kBucket, "cors lifecycle tagging", "", get_default_configuration},
+    {"DELETE", kBucket, "encryption ownershipControls policy publicAccessBlock replication website", "",
+     delete_default_configuration},
     {"GET", kBucket, "uploads", "prefix delimiter encoding-type max-uploads key-marker upload-id-marker",
      list_multipart_uploads},
     {"GET", kBucket, "versions", "prefix delimiter encoding-type max-keys key-marker version-id-marker",
@@ -55,7 +62,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"PUT", kBucket, "", "", create_bucket},
     {"POST", kBucket, "delete", "", delete_objects},
     {"DELETE", kBucket, "", "", delete_bucket},
-    {"GET", kService, "", "prefix max-buckets continuation-token", list_buckets},
+    {"GET", kService, "", "prefix max-buckets continuation-token bucket-region", list_buckets},
 });
 
 // SigV2 parameters, and the operation name that some SDKs add.
@@ -67,7 +74,7 @@ constexpr std::string_view kSupportedFields =
     "sdk-checksum-algorithm checksum-algorithm checksum-mode checksum-type mp-object-size copy-source "
     "copy-source-range copy-source-if-match copy-source-if-none-match copy-source-if-modified-since "
     "copy-source-if-unmodified-since metadata-directive tagging-directive object-attributes max-parts "
-    "part-number-marker user-agent api-version te request-payer";
+    "part-number-marker user-agent api-version te request-payer expected-bucket-owner source-expected-bucket-owner";
 
 // Fields of unsupported features are accepted with a value that asks for what tierq does anyway.
 struct NeutralValues {
@@ -77,6 +84,10 @@ struct NeutralValues {
 constexpr auto kNeutralValues = std::to_array<NeutralValues>({
     {"acl", "private bucket-owner-full-control bucket-owner-read"},
     {"storage-class", "STANDARD REDUCED_REDUNDANCY"},  // The second only permits less than is provided.
+    {"bucket-namespace", "global"},
+    {"object-lock-legal-hold", "OFF"},
+    {"optional-object-attributes", "RestoreStatus"},  // No object is archived, so none has that status.
+    {"server-side-encryption-bucket-key-enabled", "false False"},
     {"bucket-object-lock-enabled", "false False"},
     {"bypass-governance-retention", "true True false False"},
     {"object-annotation-directive", "COPY EXCLUDE"},
@@ -93,6 +104,7 @@ bool contains_word(std::string_view words, std::string_view word) {
 bool is_supported_field(const http::Field& field, const Route& route) {
   if (field.name.starts_with("if-")) {
     if (route.method == "GET" || route.method == "HEAD") return true;
+    if (route.handler == delete_object) return field.name == "if-match";
     return (route.handler == put_object || route.handler == copy_object ||
             route.handler == complete_multipart_upload) &&
            (field.name == "if-match" || field.name == "if-none-match");
@@ -104,6 +116,8 @@ bool is_supported_field(const http::Field& field, const Route& route) {
   if (name.starts_with("meta-") || contains_word(kSupportedFields, name) || parse_checksum_field_name(field.name)) {
     return true;
   }
+  if (name == "if-match-size" || name == "if-match-last-modified-time") return route.handler == delete_object;
+  if (name == "if-match-initiated-time") return route.handler == abort_multipart_upload;
   if (name == "tagging") return field.value.empty();
   const auto* const neutral = std::ranges::find(kNeutralValues, name, &NeutralValues::name);
   return neutral != kNeutralValues.end() && contains_word(neutral->values, field.value);
@@ -111,7 +125,7 @@ bool is_supported_field(const http::Field& field, const Route& route) {
 
 bool is_supported_parameter(const Parameter& parameter, const Route& route) {
   if (parameter.name == "versionId" && parameter.value != "null") return false;
-  return parameter.name == route.selector || contains_word(route.parameters, parameter.name) ||
+  return contains_word(route.selector, parameter.name) || contains_word(route.parameters, parameter.name) ||
          contains_word(kCommonParameters, parameter.name) || is_field_parameter(parameter.name) ||
          ((route.handler == get_object || route.handler == get_object_part) && is_override_parameter(parameter.name));
 }
@@ -124,8 +138,11 @@ Result<OperationHandler*> route_request(const Request& request) {
   const Resource resource = name.bucket.empty() ? kService : name.key.empty() ? kBucket : kObject;
   const bool is_copy = request.find_field("x-amz-copy-source").has_value();
   const auto* const route = std::ranges::find_if(kRoutes, [&](const Route& candidate) {
+    const auto is_selector = [&](const Parameter& parameter) {
+      return contains_word(candidate.selector, parameter.name);
+    };
     return candidate.method == method && candidate.resource == resource && candidate.is_copy == is_copy &&
-           (candidate.selector.empty() || request.find_parameter(candidate.selector));
+           (candidate.selector.empty() || std::ranges::any_of(request.get_parameters(), is_selector));
   });
   if (route == kRoutes.end()) {
     return make_error(kNotImplemented, fmt::format("this {} operation is not supported", method));

@@ -18,8 +18,11 @@ Response make_error_response(const Status& status, std::string_view request_id) 
   const ErrorDescription error = describe_error(status);
   XmlWriter xml("Error");
   xml.get_root().add_text("Code", error.code).add_text("Message", error.message).add_text("RequestId", request_id);
+  // The AWS Common Runtime recognizes an empty object by this element.
+  if (error.object_size) xml.get_root().add_text("ActualObjectSize", *error.object_size);
   Response response = make_xml_response(xml);
   response.head.status = error.http_status;
+  if (error.object_size) response.head.add_field("Content-Range", "bytes */" + *error.object_size);
   if (is_busy(status)) {
     const Duration delay = std::max<Duration>(get_retry_delay(status), 1ms);
     response.head.add_field("Retry-After", std::to_string(std::chrono::ceil<std::chrono::seconds>(delay).count()));
@@ -33,6 +36,15 @@ RequestOutcome classify_error(const Status& status, int http_status) {
   if (is_busy(status)) return RequestOutcome::kBusy;
   if (http_status == 404) return RequestOutcome::kOk;
   return http_status < 500 || http_status == 501 ? RequestOutcome::kClientError : RequestOutcome::kServerError;
+}
+
+// The id of a bucket's owner is its tenant's name.
+Status check_expected_owner(const Request& request, std::string_view tenant_name) {
+  for (const std::string_view name : {"x-amz-expected-bucket-owner", "x-amz-source-expected-bucket-owner"}) {
+    if (request.find_field(name).value_or(tenant_name) != tenant_name)
+      return make_error(kAccessDenied, fmt::format("{} is not the name of the bucket's tenant", name));
+  }
+  return absl::OkStatus();
 }
 
 // Clients split a large object into ranges or parts.
@@ -86,6 +98,7 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
   if (Status status = exchange.set_tenant(identity->tenant); !status.ok()) co_return status;
   const Result<OperationHandler*> handler = route_request(*request);
   if (!handler.ok()) co_return handler.status();
+  if (Status status = check_expected_owner(*request, identity->tenant_name); !status.ok()) co_return status;
 
   ReplyHold reply_hold;
   Operation operation{exchange,  heartbeat,  *request,

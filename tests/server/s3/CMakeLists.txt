@@ -7,3 +7,6 @@ foreach(client aws boto3 rclone s3cmd)
     set_tests_properties(S3Client.${client}_${scheme} PROPERTIES LABELS s3_client PROCESSORS 2)
   endforeach()
 endforeach()
+
+set_source_files_properties(request/service_model_test.cpp PROPERTIES COMPILE_DEFINITIONS
+                            SERVICE_MODEL_PATH="${CMAKE_CURRENT_SOURCE_DIR}/request/service_model.txt")

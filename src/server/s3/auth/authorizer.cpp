@@ -39,6 +39,8 @@ constexpr auto kPermissions = std::to_array<Permission>({
     {head_bucket, kRead, Target::kNoObject},
     {get_bucket_location, kRead, Target::kNoObject},
     {get_bucket_versioning, kRead, Target::kNoObject},
+    {get_default_configuration, kRead},
+    {delete_default_configuration, kWrite},
     {put_object, kWrite},
     {copy_object, kWrite},
     {delete_object, kWrite},

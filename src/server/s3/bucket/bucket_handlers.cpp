@@ -20,6 +20,10 @@ bool is_valid_bucket_name(std::string_view name) {
          !is_separator(name.back()) && !contains("..") && !contains(".-") && !contains("-.") && !is_ip_address;
 }
 
+std::string_view get_region(const BucketMetadata& bucket) {
+  return bucket.location.empty() ? std::string_view("us-east-1") : bucket.location;
+}
+
 Task<Result<BucketMetadata>> read_bucket(Operation& operation) {
   const Result<Record> record = co_await operation.store.head_object(make_bucket_key(operation.get_name().bucket));
   if (absl::IsNotFound(record.status())) co_return make_missing_bucket_error(operation.get_name().bucket);
@@ -162,12 +166,13 @@ Task<Result<Response>> list_buckets(Operation& operation) {
     if (!page.ok()) co_return page.status();
     for (const KeyedRecord& bucket : page->objects) {
       const std::string name = bucket.key.substr(kBucketKeyPrefix.size());
+      const auto metadata = decode_stored<BucketMetadata>(bucket.record.metadata);
+      if (!metadata.ok()) co_return metadata.status();
+      if (request.find_parameter("bucket-region").value_or(get_region(*metadata)) != get_region(*metadata)) continue;
       if (count++ == *max_count) {
         xml.get_root().add_text("ContinuationToken", name);
         co_return make_xml_response(xml);
       }
-      const auto metadata = decode_stored<BucketMetadata>(bucket.record.metadata);
-      if (!metadata.ok()) co_return metadata.status();
       buckets.add_element("Bucket").add_text("Name", name).add_time("CreationDate", metadata->creation_time);
     }
     begin = std::move(page->next_key);
@@ -211,7 +216,9 @@ Task<Result<Response>> create_bucket(Operation& operation) {
 Task<Result<Response>> head_bucket(Operation& operation) {
   const Result<BucketMetadata> bucket = co_await read_bucket(operation);
   if (!bucket.ok()) co_return bucket.status();
-  co_return Response{};
+  Response response;
+  response.head.add_field("x-amz-bucket-region", get_region(*bucket));
+  co_return response;
 }
 
 // A write checks its bucket after its commit, and removes a deletion mark. So once every gateway's lease on the bucket

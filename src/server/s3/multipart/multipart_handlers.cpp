@@ -5,6 +5,7 @@
 #include "server/s3/multipart/upload.h"
 #include "server/s3/multipart/upload_closer.h"
 #include "server/s3/object/stored_fields.h"
+#include "server/s3/request/conditions.h"
 
 namespace tierq::s3 {
 namespace {
@@ -215,6 +216,11 @@ Task<Result<Response>> list_parts(Operation& operation) {
 Task<Result<Response>> abort_multipart_upload(Operation& operation) {
   const Result<Upload> upload = co_await read_upload(operation);
   if (!upload.ok()) co_return upload.status();
+  const Result<DeleteConditions> conditions =
+      parse_delete_conditions({}, {}, operation.request.find_field("x-amz-if-match-initiated-time"));
+  if (!conditions.ok()) co_return conditions.status();
+  if (!conditions->matches_object({.modification_time = upload->metadata.creation_time}))
+    co_return make_error(kPreconditionFailed, "the upload was not initiated at x-amz-if-match-initiated-time");
   const Result<bool> is_aborted = co_await abort_and_collect_upload(operation, upload->name, upload->id);
   if (!is_aborted.ok()) co_return is_aborted.status();
   if (!*is_aborted) co_return make_missing_upload_error();

@@ -113,6 +113,14 @@ Task<std::optional<AffectedUpload>> PartCollector::announce_current_upload(const
   co_return upload;
 }
 
+Task<Status> PartCollector::delete_object_version(TenantStore& store, ObjectName object, Record record) {
+  const std::optional<AffectedUpload> upload = find_manifest_upload(object, record, kDeletedPartsDelay);
+  if (upload) co_await announce_upload(store, *upload);
+  const Status status = co_await store.delete_object(make_object_key(object), record.version);
+  if (upload) schedule_upload(store.get_tenant(), *upload);
+  co_return status;
+}
+
 void PartCollector::schedule_upload(TenantId tenant, AffectedUpload upload) {
   schedule_sweep(tenant);
   uploads_.schedule_upload(tenant, upload.id, {std::move(upload.object), upload.delay});

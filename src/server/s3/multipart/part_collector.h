@@ -50,6 +50,10 @@ class PartCollector {
   static Task<std::optional<AffectedUpload>> announce_current_upload(const TenantStore& store, ObjectName object,
                                                                      Duration delay);
 
+  // Deletes `record`, of the key of `object`, and collects its parts. Fails with kAlreadyExists, and without effect, if
+  // the key has another version.
+  Task<Status> delete_object_version(TenantStore& store, ObjectName object, Record record);
+
   // Call after the write, whatever its result.
   void schedule_upload(TenantId tenant, AffectedUpload upload);
 

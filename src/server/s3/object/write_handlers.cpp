@@ -3,6 +3,7 @@
 #include "server/s3/object/conflict_backoff.h"
 #include "server/s3/object/object_write.h"
 #include "server/s3/object/stored_fields.h"
+#include "server/s3/request/conditions.h"
 
 namespace tierq::s3 {
 namespace {
@@ -68,9 +69,30 @@ Task<Status> prepare_delete(Operation& operation, const ObjectName& name, const 
   co_return co_await check_same_bucket(operation, bucket_creation_time, has_begun_commit);
 }
 
+// Succeeds also if the key does not exist. The bucket is checked after the read, so the version belongs to it.
+Task<Status> delete_matching_key(Operation& operation, ObjectName name, DeleteConditions conditions,
+                                 Duration bucket_creation_time) {
+  ConflictBackoff backoff(operation.store.get_runtime());
+  while (true) {
+    const Result<Record> record = co_await operation.store.head_object(make_object_key(name));
+    if (!record.ok() && !absl::IsNotFound(record.status())) co_return record.status();
+    Status status = co_await check_same_bucket(operation, bucket_creation_time, /*has_begun_commit=*/false);
+    if (!status.ok() || !record.ok()) co_return status;
+    const Result<ObjectMetadata> metadata = decode_stored<ObjectMetadata>(record->metadata);
+    if (!metadata.ok()) co_return metadata.status();
+    if (!conditions.matches_object(*metadata))
+      co_return make_error(kPreconditionFailed, "the object has another ETag, size or modification time");
+    status = co_await operation.collector.delete_object_version(operation.store, name, *record);
+    if (!absl::IsAlreadyExists(status)) co_return status;
+    if (status = co_await backoff.wait_for_retry(); !status.ok()) co_return status;
+  }
+}
+
 // The bucket is checked after the tombstone has its version. So every plain write to a later bucket outranks the
 // tombstone, and the fence of a conditional one refuses it until the check is repeated.
-Task<Status> delete_key(Operation& operation, ObjectName name, Duration bucket_creation_time) {
+Task<Status> delete_key(Operation& operation, ObjectName name, const DeleteConditions& conditions,
+                        Duration bucket_creation_time) {
+  if (!conditions.is_empty()) co_return co_await delete_matching_key(operation, name, conditions, bucket_creation_time);
   Record deleted;
   std::optional<AffectedUpload> upload;
   const DeletePrecondition precondition = [&](bool has_begun_commit) {
@@ -87,6 +109,7 @@ struct DeleteRequest {
   struct Entry {
     std::string key;
     std::string version_id;
+    DeleteConditions conditions;
   };
   std::vector<Entry> entries;
   bool quiet = false;
@@ -101,12 +124,16 @@ Result<DeleteRequest> parse_delete_request(std::string_view body) {
     if (request.entries.size() == kMaxDeleteCount) {
       return make_error(kMalformedXml, fmt::format("Delete has more than {} objects", kMaxDeleteCount));
     }
-    if (object.child("ETag") || object.child("LastModifiedTime") || object.child("Size")) {
-      return make_error(kNotImplemented, "conditional deletes are not supported");
-    }
+    const auto find_text = [&](const char* name) {
+      return object.child(name) ? std::optional<std::string_view>(object.child_value(name)) : std::nullopt;
+    };
+    Result<DeleteConditions> conditions =
+        parse_delete_conditions(find_text("ETag"), find_text("Size"), find_text("LastModifiedTime"));
+    if (!conditions.ok()) return conditions.status();
     for (const pugi::xml_node child : object.children()) {
-      if (const std::string_view name = child.name(); name != "Key" && name != "VersionId")
-        return make_error(kMalformedXml, "an Object may contain only Key and VersionId");
+      if (const std::string_view name = child.name();
+          name != "Key" && name != "VersionId" && name != "ETag" && name != "Size" && name != "LastModifiedTime")
+        return make_error(kMalformedXml, "an Object may contain only Key, VersionId, ETag, Size and LastModifiedTime");
     }
     const std::string key = object.child_value("Key");
     if (key.empty()) return make_error(kMalformedXml, "an Object has no Key");
@@ -118,7 +145,7 @@ Result<DeleteRequest> parse_delete_request(std::string_view body) {
           fmt::format("the key {:.64} has a character that XML 1.0 does not allow; delete it with DeleteObject",
                       encoded));
     }
-    request.entries.push_back({key, object.child_value("VersionId")});
+    request.entries.push_back({key, object.child_value("VersionId"), std::move(*conditions)});
   }
   if (request.entries.empty()) return make_error(kMalformedXml, "Delete has no Object");
   return request;
@@ -134,7 +161,7 @@ Task<Status> delete_entry(Operation& operation, const DeleteRequest::Entry& entr
   if (Status status = authorize_object(operation.identity.scope, name, /*is_write=*/true); !status.ok())
     co_return status;
   if (!skip_status.ok()) co_return skip_status;
-  co_return co_await delete_key(operation, name, bucket_creation_time);
+  co_return co_await delete_key(operation, name, entry.conditions, bucket_creation_time);
 }
 
 }  // namespace
@@ -194,10 +221,15 @@ Task<Result<Response>> copy_object(Operation& operation) {
 }
 
 Task<Result<Response>> delete_object(Operation& operation) {
+  const Request& request = operation.request;
+  const Result<DeleteConditions> conditions =
+      parse_delete_conditions(request.find_field("if-match"), request.find_field("x-amz-if-match-size"),
+                              request.find_field("x-amz-if-match-last-modified-time"));
+  if (!conditions.ok()) co_return conditions.status();
   const Result<BucketIdentity> bucket =
       co_await operation.buckets.find_bucket(operation.store, operation.get_name().bucket);
   if (!bucket.ok()) co_return bucket.status();
-  const Status status = co_await delete_key(operation, operation.get_name(), bucket->creation_time);
+  const Status status = co_await delete_key(operation, operation.get_name(), *conditions, bucket->creation_time);
   if (!status.ok()) co_return status;
   co_return Response{.head = {.status = 204}};
 }
@@ -228,9 +260,10 @@ Task<Result<Response>> delete_objects(Operation& operation) {
     }
     const Status status = co_await deletes.take_result();
     if ((is_busy(status) || is_missing_bucket_error(status)) && &entry == &request->entries.front()) co_return status;
-    charged = charged || status.ok();
+    const bool is_served = status.ok() || describe_error(status).code == kPreconditionFailed.code;
+    charged = charged || is_served;
     if (charged && !operation.store.has_client_deadline()) operation.heartbeat.start_sending();
-    if (status.ok()) success_time = runtime.now();
+    if (is_served) success_time = runtime.now();
     if (is_missing_bucket_error(status)) skip_status = status;
     if (skip_status.ok() && runtime.now() - success_time >= kStoreTimeout / 2)
       skip_status = absl::UnavailableError("the deletes of the request's earlier keys keep failing");

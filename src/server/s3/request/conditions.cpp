@@ -8,10 +8,12 @@
 namespace tierq::s3 {
 namespace {
 
-bool contains_etag(std::string_view list, const ObjectMetadata& metadata) {
+// If-None-Match uses the weak comparison of RFC 9110, which ignores the prefix "W/".
+bool contains_etag(std::string_view list, const ObjectMetadata& metadata, bool is_weak = false) {
   const std::string etag = format_etag(metadata.md5, metadata.part_count);
   while (!list.empty()) {
-    const std::string_view element = http::trim_whitespace(http::consume_token(list, ','));
+    std::string_view element = http::trim_whitespace(http::consume_token(list, ','));
+    if (is_weak && element.starts_with("W/")) element.remove_prefix(2);
     if (element == "*" || unquote_etag(element) == unquote_etag(etag)) return true;
   }
   return false;
@@ -51,10 +53,6 @@ RangeSpecification parse_range(std::string_view text) {
   if ((!range.first && !first_text.empty()) || (!range.last && !text.empty())) return {};
   if (range.last && range.first > range.last) return {};
   return range;
-}
-
-Status make_range_error(std::string_view range, std::uint64_t object_size) {
-  return make_error(kInvalidRange, fmt::format("\"{}\" is outside the object of {} bytes", range, object_size));
 }
 
 // A write can also replace a version that it has not seen: that of a concurrent write, or one whose tombstone is gone.
@@ -103,9 +101,28 @@ Condition evaluate_conditions(const Request& request, const std::string& field_p
     return Condition::kFailed;
   }
   const auto none_match = find_field("if-none-match");
-  const bool modified = none_match ? !contains_etag(*none_match, metadata)
+  const bool modified = none_match ? !contains_etag(*none_match, metadata, /*is_weak=*/true)
                                    : is_modified_since(find_field("if-modified-since"), metadata).value_or(true);
   return modified ? Condition::kSatisfied : Condition::kNotModified;
+}
+
+Result<DeleteConditions> parse_delete_conditions(std::optional<std::string_view> etags,
+                                                 std::optional<std::string_view> size,
+                                                 std::optional<std::string_view> date) {
+  DeleteConditions conditions;
+  if (etags) conditions.etags = *etags;
+  if (size) conditions.size = http::parse_unsigned(*size);
+  if (date) conditions.date = http::parse_date(*date);
+  if (size && !conditions.size)
+    return make_error(kInvalidArgument, fmt::format("the size \"{:.64}\" is not a non-negative integer", *size));
+  if (date && !conditions.date)
+    return make_error(kInvalidArgument, fmt::format("the time \"{:.64}\" is not an HTTP date", *date));
+  return conditions;
+}
+
+bool DeleteConditions::matches_object(const ObjectMetadata& metadata) const {
+  return (!etags || contains_etag(*etags, metadata)) && (!size || size == metadata.size) &&
+         (!date || date == get_modification_second(metadata));
 }
 
 Result<std::optional<ByteRange>> get_requested_range(const Request& request, const ObjectMetadata& metadata) {

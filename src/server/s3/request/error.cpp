@@ -10,6 +10,7 @@ namespace {
 
 // Holds the three digits of the HTTP status, followed by the S3 code.
 constexpr const char* kErrorTypePayload = "tierq/s3_error";
+constexpr const char* kObjectSizePayload = "tierq/s3_object_size";
 
 ErrorType get_store_error_type(absl::StatusCode code) {
   switch (code) {
@@ -40,13 +41,22 @@ Status make_error(ErrorType type, const std::string& message) {
   return status;
 }
 
+Status make_range_error(std::string_view range, std::uint64_t object_size) {
+  Status status =
+      make_error(kInvalidRange, fmt::format("\"{}\" is outside the object of {} bytes", range, object_size));
+  status.SetPayload(kObjectSizePayload, absl::Cord(absl::string_view(std::to_string(object_size))));
+  return status;
+}
+
 ErrorDescription describe_error(const Status& status) {
   std::string message = get_message(status);
   // Messages quote the client's values, which need not be valid in XML.
   std::ranges::replace_if(message, [](unsigned char byte) { return byte < ' ' || byte > '~'; }, '?');
   if (const auto payload = status.GetPayload(kErrorTypePayload)) {
     const std::string text(*payload);
-    return {std::stoi(text.substr(0, 3)), text.substr(3), message};
+    ErrorDescription error{std::stoi(text.substr(0, 3)), text.substr(3), message};
+    if (const auto size = status.GetPayload(kObjectSizePayload)) error.object_size = std::string(*size);
+    return error;
   }
   const ErrorType type = get_store_error_type(status.code());
   return {type.http_status, std::string(type.code), message};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -49,10 +50,14 @@ inline constexpr ErrorType kSignatureDoesNotMatch{403, "SignatureDoesNotMatch"};
 // An error that the client sees as `type`.
 Status make_error(ErrorType type, const std::string& message);
 
+// InvalidRange, for a range outside an object of `object_size` bytes.
+Status make_range_error(std::string_view range, std::uint64_t object_size);
+
 struct ErrorDescription {
   int http_status;
   std::string code;
-  std::string message;  // Printable ASCII.
+  std::string message;                     // Printable ASCII.
+  std::optional<std::string> object_size;  // Set by `make_range_error`.
 };
 
 // Describes an error of `make_error` or of the object service.

@@ -69,6 +69,8 @@ std::vector<Case> list_other_cases() {
       {"GET", "/bucket?location=", "arbpq"},
       {"GET", "/bucket?versioning=", "arbpq"},
       {"GET", "/bucket?acl=", "arb"},
+      {"GET", "/bucket?logging=", "arb"},
+      {"DELETE", "/bucket?policy=", "ab"},
       {"GET", "/bucket", "arb"},
       {"GET", "/bucket?list-type=2", "arb"},
       {"GET", "/bucket?delimiter=%2F&prefix=in", "arb"},

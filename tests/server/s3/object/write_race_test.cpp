@@ -116,7 +116,7 @@ TEST_F(WriteRaceTest, EvaluatesThePreconditionsOfAPut) {
   EXPECT_EQ(get_outcome({"PUT", "/bucket/key", "3", {{"if-match", etag}}}), "200");
   EXPECT_EQ(get_outcome({"PUT", "/bucket/key", "4", {{"if-match", etag}}}), "PreconditionFailed");
   EXPECT_EQ(get_outcome({"PUT", "/bucket/key", "3", {{"if-none-match", etag}}}), "200");
-  EXPECT_EQ(get_outcome({"DELETE", "/bucket/key", "", {{"if-match", etag}}}), "NotImplemented");
+  EXPECT_EQ(get_outcome({"DELETE", "/bucket/key", "", {{"if-match", etag}}}), "PreconditionFailed");
   EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "3");
 }
 
