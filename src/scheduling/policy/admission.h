@@ -90,6 +90,9 @@ struct AdmissionRequest {
 
   ClassIndex traffic_class = 0;
   RequestWait* wait = nullptr;  // If not null, it outlives the ticket, and gets the waits of both.
+
+  // What a write needs between its last I/O and `deadline`.
+  Duration commit_time{};
 };
 
 // Decides at one gateway when a tenant's request may go to the disks. It outlives its tickets.

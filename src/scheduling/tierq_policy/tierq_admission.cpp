@@ -341,7 +341,7 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
   const TimePoint refusal_time = get_refusal_time(request);
   auto ticket = std::make_unique<StripeTicket>(
       *this, tenant, request.is_price_estimated ? tenants_.at(tenant).estimated_price : request.price,
-      request.deadline);
+      request.deadline - request.commit_time);
   ticket->is_continuation = request.is_continuation;
   ticket->is_price_estimated = request.is_price_estimated;
   ticket->is_requeued = request.is_requeued;

@@ -56,6 +56,11 @@ TEST_P(ReservationScenario, ABurstWithinTheReservationIsNotRefused) {
   expect_held(check::check_reservation);
 }
 
+TEST_P(ReservationScenario, NoWriteIsReleasedWithoutTimeForItsCommit) {
+  run_scenario("expiring-writes.toml");
+  expect_held(check::check_reservation);
+}
+
 TEST_P(ReservationScenario, BurstsOfManySmallTenantsDoNotStallGold) {
   run_scenario("priority-burst.toml");
   expect_victim_served();

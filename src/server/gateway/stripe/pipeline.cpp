@@ -15,6 +15,13 @@ constexpr Duration kMaxSpareCpuWait = 100ms;
 constexpr Duration kMaxReservedCpuWait = 250ms;
 constexpr Duration kMaxTransferCpuWait = 500ms;
 
+// A commit and the check that follows it take up to this many times as long as the commit alone, plus one latency
+// allowance for a restoration.
+constexpr int kCommitTimeFactor = 2;
+
+// A write is refused only in this last part of its timeout, so that commits go on and correct a high estimate.
+constexpr int kMaxCommitTimeDivisor = 8;
+
 Duration get_data_cpu_cost(const RequestStep& step) {
   return kCpuCostPerKib * static_cast<int>(step.byte_count / kKiB);
 }
@@ -68,7 +75,8 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::acquire_ticket(const Requester& 
        .is_requeued = is_first_wait && requester.context.is_requeued,
        .is_overtaking = is_first_wait && requester.context.is_overtaking,
        .traffic_class = requester.context.traffic_class,
-       .wait = requester.context.wait});
+       .wait = requester.context.wait,
+       .commit_time = step.commit_time});
   if (is_first_wait && absl::IsDeadlineExceeded(ticket.status())) {
     ticket = make_busy_status("the tenant is throttled: the request was not admitted in time for its deadline", 10ms);
   }
@@ -164,6 +172,11 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_write(const Requester& req
     // The quorum may have gone during the wait for admission. A ticket without I/O is refunded.
     if (!ticket.ok() || !quorum_gate.must_wait(key)) co_return ticket;
   }
+}
+
+Duration Pipeline::get_commit_time(Duration timeout) const {
+  return std::min((kCommitTimeFactor * commit_latency.get_bound()) + qos::get_latency_allowance(get_profile().io_time),
+                  timeout / kMaxCommitTimeDivisor);
 }
 
 Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_metadata_request(const Requester& requester) const {

@@ -32,6 +32,7 @@ struct RequestStep {
   TimePoint deadline;
   std::uint64_t byte_count = 0;  // Real, not modeled.
   bool is_continuation = false;  // An earlier step of the request has been admitted, so this one is never refused.
+  Duration commit_time{};        // As in `AdmissionRequest`.
 };
 
 // The stages that every request of a gateway passes through. A request is admitted, and gets its turn at the CPU,
@@ -54,6 +55,9 @@ struct Pipeline {
 
   // Admits the write of a first or later stripe, once the group of its `key` can commit it.
   Task<Result<std::unique_ptr<Ticket>>> admit_write(const Requester& requester, RequestStep& step, const Bytes& key);
+
+  // The time that a write with this `timeout` must have left to begin its commit.
+  [[nodiscard]] Duration get_commit_time(Duration timeout) const;
 
   // Admits a delete or a head.
   Task<Result<std::unique_ptr<Ticket>>> admit_metadata_request(const Requester& requester) const;

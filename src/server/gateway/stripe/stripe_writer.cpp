@@ -18,13 +18,6 @@ constexpr Duration kHeadRestorationInterval = 5s;
 // the admission window, and before its commit it gives up its turn at the key.
 constexpr int kMaxIdleIoCount = 4;
 
-// A commit and the check that follows it take up to this many times as long as the commit alone, plus one latency
-// allowance for a restoration.
-constexpr int kCommitTimeFactor = 2;
-
-// A write is refused only in this last part of its timeout, so that commits go on and correct a high estimate.
-constexpr int kMaxCommitTimeDivisor = 8;
-
 Status make_uncommittable_status() {
   return absl::InvalidArgumentError("the write is already committed, or not all its stripes are written");
 }
@@ -181,10 +174,9 @@ Task<Status> StripeWriter::commit(Bytes metadata, TimePoint deadline) {
   if (Status status = pipeline_.storage_quotas.check_quota(requester_.context); !status.ok()) co_return status;
   // A commit that expires has an unknown outcome, but until it begins the write can be refused.
   const TimePoint commit_time = pipeline_.runtime.now();
-  const Duration required_time = std::min((kCommitTimeFactor * pipeline_.commit_latency.get_bound()) +
-                                              qos::get_latency_allowance(pipeline_.get_profile().io_time),
-                                          (deadline - requester_.start_time) / kMaxCommitTimeDivisor);
-  if (deadline - commit_time < required_time && is_shed(commit_ticket_.get())) co_return make_shed_status();
+  if (deadline - commit_time < pipeline_.get_commit_time(deadline - requester_.start_time) &&
+      is_shed(commit_ticket_.get()))
+    co_return make_shed_status();
   is_exposed_ = true;
   if (commit_ticket_) commit_ticket_->record_blocked();
   const Status status =
