@@ -16,9 +16,16 @@ Followers now poll a node twice a second while a tenant has a quota. During an o
 
 ## Deleted parts
 The collector's first step reads three single keys: the entry, the upload's key and the object's key. The known issue named only the first.
-An aborted upload no longer needs the third, because no object can refer to it. The other two remain, each with an expected failure.
+An aborted upload no longer needs the third, because no object can refer to it.
 
-These designs were judged on paper. None was built, so this is an open issue and no impossibility.
+**Built: a credit in the closing write.** If the entry or the upload's key is unavailable, the abort or delete subtracts the parts in its own tombstone, which nodes now count.
+The collector reads both tombstones anyway, and clears a credit before it raises the entry, so no agreement between registers is needed. The earlier expected failure now holds at the
+moment of the 204, as do the two cases of an object's delete. Its sum of counted bytes had to include tombstones.
+
+It is not exact. A plain write drops the credit, and cannot carry one: it may apply after the parts are gone (`PLAIN_DELETE` in the model). So overwrites still depend on the entry.
+So does a delete whose entry's group fails in the half second after it, and a credit ends with its tombstone. An abort cannot learn the size of a part in an unavailable group.
+
+These designs were judged on paper, so the rest is an open issue and no impossibility.
 
 | Design | Counterexample or cost |
 |---|---|
@@ -30,4 +37,4 @@ These designs were judged on paper. None was built, so this is an open issue and
 | An entry for each part, in the part's group | It needs keys that share a hash, also across splits. Parts in unavailable groups still count. |
 | Count the manifest, and subtract the parts in the upload's key, in the write that closes it | Exact: every delete, abort and completion changes the count in its own commit. The closed upload's key must then stay a live record with a negative size. That changes the completion protocol, its model and the nodes' counters, and needs a migration of existing objects. |
 
-The last one is the design to build. Every other keeps the subtraction in another register than the write that causes it, and that register can be the missing one.
+The last one would end the cases of overwrites. An abort would also need each part's size in the upload's key, at one contended conditional write a part.

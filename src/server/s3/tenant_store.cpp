@@ -225,7 +225,8 @@ Task<Status> TenantStore::delete_object(Bytes key, std::optional<Version> expect
     context.expected_version = expected_version;
     context.deleted_record = deleted_record;
     context.delete_precondition = precondition;
-    if (key.starts_with(kObjectKeyPrefix)) context.make_tombstone_metadata = make_deleted_object_metadata;
+    if (key.starts_with(kObjectKeyPrefix) && tombstone_metadata.empty())
+      context.make_tombstone_metadata = make_deleted_object_metadata;
     return objects_.delete_object(context, key);
   });
 }

@@ -26,4 +26,26 @@ inline std::optional<CollectionEntry> find_collection_entry(std::string_view key
   return wire::decode<CollectionEntry>(record.metadata);
 }
 
+// A gateway that cannot use a collection entry puts a *credit* before the metadata of the tombstone that makes the
+// garbage. Nodes subtract its bytes in the same way.
+struct TombstoneCredit {
+  std::uint8_t tag = kTag;
+  std::int64_t garbage_bytes = 0;
+  std::uint64_t garbage_id = 0;  // Only gateways read it.
+
+  static constexpr std::uint8_t kTag = 0xfe;  // No other metadata of a tombstone starts with it.
+  static constexpr std::size_t kSize = sizeof(tag) + sizeof(garbage_bytes) + sizeof(garbage_id);
+};
+
+inline std::string_view remove_credit(std::string_view metadata) {
+  const bool has_credit =
+      metadata.size() >= TombstoneCredit::kSize && metadata.starts_with(static_cast<char>(TombstoneCredit::kTag));
+  return metadata.substr(has_credit ? TombstoneCredit::kSize : 0);
+}
+
+inline std::optional<TombstoneCredit> find_credit(const Record& record) {
+  if (record.exists || remove_credit(record.metadata).size() == record.metadata.size()) return std::nullopt;
+  return wire::decode<TombstoneCredit>(std::string_view(record.metadata).substr(0, TombstoneCredit::kSize));
+}
+
 }  // namespace tierq

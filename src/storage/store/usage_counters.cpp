@@ -25,6 +25,7 @@ Bytes make_counter_key(MembershipInterval membership_interval, TenantId tenant) 
 
 // `client_key` starts with 'n' for an object of the native protocol, and with 'o' for an S3 object.
 StorageUsage measure_record(std::string_view key, const Record& record) {
+  if (!record.exists) return {.byte_count = get_quota_bytes(key, record)};
   const std::string_view client_key = key.substr(sizeof(TenantId));
   const Layout& layout = record.layout;
   const std::uint32_t last_stripe = layout.get_stripe_count() - 1;
@@ -67,7 +68,8 @@ void stage_counters(WriteBatch& batch, auto& counters, std::vector<Id>& changed_
 
 // A head counts the bytes of its tail stripes, so a write that is abandoned or replaced takes nothing from the quota.
 std::int64_t get_quota_bytes(std::string_view key, const Record& record) {
-  if (!record.exists || key.size() < sizeof(TenantId) || is_tail_stripe_key(key)) return 0;
+  if (key.size() < sizeof(TenantId) || is_tail_stripe_key(key)) return 0;
+  if (!record.exists) return -find_credit(record).value_or(TombstoneCredit()).garbage_bytes;
   if (const std::optional<CollectionEntry> entry = find_collection_entry(key, record)) return -entry->garbage_bytes;
   return static_cast<std::int64_t>(record.get_object_layout().modeled_size);
 }
@@ -118,7 +120,7 @@ void UsageCounters::count_record(MembershipInterval membership_interval, std::st
       change_counter(membership_intervals_, changed_membership_intervals_, membership_interval);
   summary.record_count += factor;
   summary.digests.add_record(key, record, factor);
-  if (!record.exists || key.size() < sizeof(TenantId)) return;
+  if ((!record.exists && !find_credit(record)) || key.size() < sizeof(TenantId)) return;
   const StorageUsage usage = measure_record(key, record);
   const auto tenant = consume_key_part<TenantId>(key);
   summary.usage.add_usage(usage, factor);

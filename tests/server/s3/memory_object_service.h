@@ -40,6 +40,8 @@ class MemoryObjectService final : public ObjectService {
   [[nodiscard]] bool is_upgrade_finalized() const override { return is_finalized; }
   Task<std::vector<OverdueCollection>> take_overdue_collections() override;
 
+  Record get_record(TenantId tenant, const Bytes& key);  // Also a tombstone.
+
   // Leaves no tombstone.
   void erase_record(TenantId tenant, const Bytes& key) {
     tenants[tenant].erase(key);
@@ -71,7 +73,6 @@ class MemoryObjectService final : public ObjectService {
   class Writer;
 
   Task<Status> run_step(Step step, Bytes key);
-  Record get_record(TenantId tenant, const Bytes& key);  // Also a tombstone.
 
   // Like the real store, this orders plain writes by their starts, and a conditional one right after its base.
   Record start_write(const RequestContext& context, const Bytes& key);

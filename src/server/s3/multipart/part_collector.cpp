@@ -1,6 +1,8 @@
 #include "server/s3/multipart/part_collector.h"
 
 #include "server/s3/bucket/orphaned_objects.h"
+#include "server/s3/multipart/upload_closer.h"
+#include "server/s3/multipart/upload_credit.h"
 
 namespace tierq::s3 {
 namespace {
@@ -11,6 +13,10 @@ constexpr std::size_t kMaxCandidateCount = 100'000;
 // A tenant's sweep waits at most `kMaxSweepDelay` for one of the others to end.
 constexpr std::size_t kMaxConcurrentSweepCount = 8;
 constexpr Duration kMaxSweepDelay = 1s;
+
+constexpr Duration kMaxProbeDuration = 1s;
+
+bool is_outage(const Status& status) { return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status); }
 
 }  // namespace
 
@@ -68,6 +74,10 @@ class PartCollector::Sweep {
                                             : start_time_ >= candidate.first_seen + kPartSweepInterval;
     if (is_known && is_due) {
       state_.needs_sweep |= upload.is_truncated;
+      Status status = (co_await load_collection(store_, upload.upload_id)).status();
+      if (status.ok() && garbage->phase == UploadPhase::kUnreferenced)
+        status = co_await clear_credits(store_, upload.object, upload.upload_id);
+      if (!status.ok()) co_return status;
       co_return co_await delete_garbage(store_, std::move(*garbage));
     }
     state_.needs_sweep = true;
@@ -115,10 +125,31 @@ Task<std::optional<AffectedUpload>> PartCollector::announce_current_upload(const
 
 Task<Status> PartCollector::delete_object_version(TenantStore& store, ObjectName object, Record record) {
   const std::optional<AffectedUpload> upload = find_manifest_upload(object, record, kDeletedPartsDelay);
-  if (upload) co_await announce_upload(store, *upload);
-  const Status status = co_await store.delete_object(make_object_key(object), record.version);
+  Bytes metadata;
+  if (upload && !co_await announce_delete(store, *upload)) metadata = make_delete_credit(upload->id, record);
+  const Status status =
+      co_await store.delete_object(make_object_key(object), record.version, nullptr, std::move(metadata));
   if (upload) schedule_upload(store.get_tenant(), *upload);
   co_return status;
+}
+
+Task<bool> PartCollector::announce_delete(const TenantStore& store, AffectedUpload upload) {
+  const Status status = co_await store_collection_intent(store, upload.id, {upload.object, upload.delay});
+  if (!store.is_upgrade_finalized()) co_return true;
+  if (is_outage(status)) co_return false;
+  TenantStore probe_store = store.make_check_store();
+  const TimePoint now = store.get_runtime().now();
+  probe_store.set_options({.deadline = now + std::min(kMaxProbeDuration, (store.make_deadline() - now) / 4)});
+  co_return !is_outage((co_await probe_store.read_record(make_upload_key(upload.object, upload.id))).status());
+}
+
+Task<Result<bool>> PartCollector::abort_upload(TenantStore& store, BucketCache& buckets, ObjectName object,
+                                               UniqueId id) {
+  const Status status = co_await store_collection_intent(store, id, {object, kReplacedPartsDelay});
+  const bool needs_credit = store.is_upgrade_finalized() && is_outage(status);
+  const Result<bool> is_aborted = co_await UploadCloser(store, buckets).abort_upload(object, id, needs_credit);
+  schedule_upload(store.get_tenant(), {id, object});
+  co_return is_aborted;
 }
 
 void PartCollector::schedule_upload(TenantId tenant, AffectedUpload upload) {

@@ -46,6 +46,10 @@ class PartCollector {
   // Call before the write, so that another gateway collects `upload` if this one stops. After a failure, a sweep does.
   static Task<> announce_upload(const TenantStore& store, AffectedUpload upload);
 
+  // The same before the delete of the upload's object. Yields false if the collector lacks a group that it needs, so
+  // that only `delete_object_version` would take the parts off the quota.
+  static Task<bool> announce_delete(const TenantStore& store, AffectedUpload upload);
+
   // The same for the upload of the object's current version. Yields no value if that has no parts, or is unreadable.
   static Task<std::optional<AffectedUpload>> announce_current_upload(const TenantStore& store, ObjectName object,
                                                                      Duration delay);
@@ -53,6 +57,9 @@ class PartCollector {
   // Deletes `record`, of the key of `object`, and collects its parts. Fails with kAlreadyExists, and without effect, if
   // the key has another version.
   Task<Status> delete_object_version(TenantStore& store, ObjectName object, Record record);
+
+  // Aborts an upload, and collects its parts. Yields false if it was closed already.
+  Task<Result<bool>> abort_upload(TenantStore& store, BucketCache& buckets, ObjectName object, UniqueId id);
 
   // Call after the write, whatever its result.
   void schedule_upload(TenantId tenant, AffectedUpload upload);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <iterator>
 
+#include "storage/store/collection_entry.h"
+
 namespace tierq::s3 {
 namespace {
 
@@ -104,11 +106,14 @@ Task<Status> add_watched_parts(TenantStore& store, Upload& upload, std::vector<W
   co_return status;
 }
 
-Task<Status> close_upload(TenantStore& store, const Upload& upload) {
-  return store.delete_object(make_upload_key(upload.name, upload.id), upload.version, nullptr, Bytes(kAbortMarker));
+Task<Status> close_upload(TenantStore& store, const Upload& upload, const Bytes& credit) {
+  return store.delete_object(make_upload_key(upload.name, upload.id), upload.version, nullptr,
+                             credit + Bytes(kAbortMarker));
 }
 
-bool is_abort_tombstone(const Record& record) { return record.is_tombstone() && record.metadata == kAbortMarker; }
+bool is_abort_tombstone(const Record& record) {
+  return record.is_tombstone() && remove_credit(record.metadata) == kAbortMarker;
+}
 
 Task<Status> close_upload_as_completed(TenantStore& store, const Upload& upload, const ObjectMetadata& object) {
   const Bytes key = make_upload_key(upload.name, upload.id);

@@ -49,9 +49,9 @@ bool has_completion_or_watched_parts(const Record& record);
 // and requires an upload without a completion.
 Task<Status> replace_upload_state(TenantStore& store, Upload& upload, UploadState state);
 Task<Status> add_watched_parts(TenantStore& store, Upload& upload, std::vector<WatchedPart> parts);
-Task<Status> close_upload(TenantStore& store, const Upload& upload);
+Task<Status> close_upload(TenantStore& store, const Upload& upload, const Bytes& credit = {});
 
-// Whether `record`, of an upload's key, is the tombstone of `close_upload`.
+// Whether `record`, of an upload's key, is the tombstone of `close_upload`, with or without a credit.
 bool is_abort_tombstone(const Record& record);
 
 // Like `close_upload`, with a tombstone that has the MD5 of `object`. Succeeds also if another request has written

@@ -3,8 +3,6 @@
 #include <deque>
 #include <utility>
 
-#include "server/s3/multipart/upload_closer.h"
-
 namespace tierq::s3 {
 namespace {
 
@@ -87,10 +85,7 @@ Task<Status> check_upload_open(TenantStore& store, const Upload& upload) {
 }
 
 Task<Result<bool>> abort_and_collect_upload(Operation& operation, ObjectName name, UniqueId id) {
-  co_await PartCollector::announce_upload(operation.store, {id, name});
-  const Result<bool> is_aborted = co_await UploadCloser(operation.store, operation.buckets).abort_upload(name, id);
-  operation.collector.schedule_upload(operation.identity.tenant, {id, name});
-  co_return is_aborted;
+  return operation.collector.abort_upload(operation.store, operation.buckets, std::move(name), id);
 }
 
 Task<Status> visit_parts(TenantStore& store, const Upload& upload, std::uint16_t first_part_number,

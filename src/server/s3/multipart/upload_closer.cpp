@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "server/s3/bucket/orphaned_objects.h"
+#include "server/s3/multipart/upload_credit.h"
 #include "server/s3/object/conflict_backoff.h"
 #include "server/s3/request/conditions.h"
 
@@ -188,7 +189,7 @@ Task<Status> UploadCloser::finish_completion(Upload upload) {
   co_return (co_await resolve_completion(upload, /*is_abort=*/false)).status();
 }
 
-Task<Result<bool>> UploadCloser::abort_upload(ObjectName name, UniqueId id) {
+Task<Result<bool>> UploadCloser::abort_upload(ObjectName name, UniqueId id, bool needs_credit) {
   ConflictBackoff backoff(store_.get_runtime());
   while (true) {
     Result<std::optional<Upload>> loaded = co_await load_upload(store_, name, id, /*reads_state=*/true);
@@ -198,8 +199,10 @@ Task<Result<bool>> UploadCloser::abort_upload(ObjectName name, UniqueId id) {
     Result<bool> is_aborted = true;
     if (upload.state.completion) {
       is_aborted = co_await resolve_completion(upload, /*is_abort=*/true);
-    } else if (Status status = co_await close_upload(store_, upload); !status.ok()) {
-      is_aborted = status;
+    } else {
+      Bytes credit;
+      if (needs_credit) credit = co_await make_abort_credit(store_, name, id);
+      if (Status status = co_await close_upload(store_, upload, credit); !status.ok()) is_aborted = status;
     }
     if (!absl::IsAlreadyExists(is_aborted.status())) co_return is_aborted;
     if (Status status = co_await backoff.wait_for_retry(); !status.ok()) co_return status;

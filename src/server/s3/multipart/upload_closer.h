@@ -40,7 +40,7 @@ class UploadCloser {
   Task<Status> close_completed_upload(const Upload& upload, Version version, ObjectMetadata object);
 
   // Closes the upload. Yields false if it was closed already, or if a completion has come first.
-  Task<Result<bool>> abort_upload(ObjectName name, UniqueId id);
+  Task<Result<bool>> abort_upload(ObjectName name, UniqueId id, bool needs_credit = false);
 
   // Set once this closer has committed or read a manifest. The key may have been written since.
   [[nodiscard]] const std::optional<ObjectMetadata>& get_applied_object() const { return applied_object_; }

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "server/s3/multipart/upload_closer.h"
+#include "server/s3/multipart/upload_credit.h"
+#include "storage/store/collection_entry.h"
 
 namespace tierq::s3 {
 namespace {
@@ -28,21 +30,19 @@ Task<Result<UploadGarbage>> find_garbage(TenantStore& store, UniqueId upload_id,
   const Result<Record> record = co_await store.read_record(make_upload_key(state.object, upload_id));
   if (!record.ok()) co_return record.status();
   if (is_abort_tombstone(*record)) state.delay = kDeletedPartsDelay;
-  UploadKeys upload;
-  const auto keep_keys = [&](UploadKeys keys) -> Task<Status> {  // NOLINT(*-avoid-capturing-lambda-coroutines)
-    upload = std::move(keys);
-    co_return absl::OkStatus();
-  };
-  if (Status status = co_await visit_upload_keys(store, make_part_key_prefix(upload_id), keep_keys, &is_partial);
-      !status.ok())
-    co_return status;
+  Result<UploadKeys> listed = co_await list_upload_keys(store, upload_id, is_partial);
+  if (!listed.ok()) co_return listed.status();
+  UploadKeys& upload = *listed;
   if (upload.parts.empty() || upload.has_marker()) co_return UploadGarbage{upload_id};
   if (record->exists) co_return find_replaced_attempts(upload);
   UploadGarbage all_keys{upload_id, UploadPhase::kUnreferenced};
   for (const ListedPartKey& part : upload.parts) all_keys.byte_count += part.byte_count;
   Result<UploadGarbage> garbage = co_await find_unreferenced_keys(store, std::move(upload));
+  if (garbage.ok() && garbage->phase == UploadPhase::kUnreferenced) {
+    if (Status status = co_await clear_credits(store, state.object, upload_id); !status.ok()) co_return status;
+  }
   // No object refers to an aborted upload, so only the deletion waits for the group of the object's key.
-  if (!absl::IsUnavailable(garbage.status()) || !is_abort_tombstone(*record)) co_return garbage;
+  if (!absl::IsUnavailable(garbage.status()) || !is_abort_tombstone(*record) || find_credit(*record)) co_return garbage;
   is_partial = true;
   co_return all_keys;
 }

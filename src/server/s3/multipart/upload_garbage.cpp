@@ -67,16 +67,32 @@ Task<Status> visit_upload_keys(TenantStore& store, Bytes prefix, std::function<T
   co_return first_error;
 }
 
+Task<Result<UploadKeys>> list_upload_keys(TenantStore& store, UniqueId upload_id, bool& is_partial) {
+  UploadKeys upload;
+  const auto keep_keys = [&](UploadKeys keys) -> Task<Status> {  // NOLINT(*-avoid-capturing-lambda-coroutines)
+    upload = std::move(keys);
+    co_return absl::OkStatus();
+  };
+  if (Status status = co_await visit_upload_keys(store, make_part_key_prefix(upload_id), keep_keys, &is_partial);
+      !status.ok())
+    co_return status;
+  co_return upload;
+}
+
+std::int64_t sum_largest_attempts(const UploadKeys& upload) {
+  std::map<std::uint16_t, std::int64_t> max_sizes;
+  for (const auto& [key, byte_count] : upload.parts)
+    max_sizes[key.part_number] = std::max(max_sizes[key.part_number], byte_count);
+  std::int64_t sum = 0;
+  for (const auto& [part_number, size] : max_sizes) sum += size;
+  return sum;
+}
+
 // The largest attempt of each part counts, so the result holds whichever attempts a completion uses.
 UploadGarbage find_replaced_attempts(const UploadKeys& upload) {
-  std::map<std::uint16_t, std::int64_t> max_sizes;
   std::int64_t total_bytes = 0;
-  for (const auto& [key, byte_count] : upload.parts) {
-    max_sizes[key.part_number] = std::max(max_sizes[key.part_number], byte_count);
-    total_bytes += byte_count;
-  }
-  std::int64_t counted_bytes = 0;
-  for (const auto& [part_number, size] : max_sizes) counted_bytes += size;
+  for (const ListedPartKey& part : upload.parts) total_bytes += part.byte_count;
+  const std::int64_t counted_bytes = sum_largest_attempts(upload);
   return {upload.upload_id,
           UploadPhase::kOpen,
           {},

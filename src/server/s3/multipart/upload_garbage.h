@@ -37,6 +37,12 @@ struct UploadGarbage {
 Task<Status> visit_upload_keys(TenantStore& store, Bytes prefix, std::function<Task<Status>(UploadKeys)> visit_upload,
                                bool* is_partial = nullptr);
 
+// The keys of one upload. It leaves out the unavailable groups, and then sets `is_partial`.
+Task<Result<UploadKeys>> list_upload_keys(TenantStore& store, UniqueId upload_id, bool& is_partial);
+
+// The size of the largest attempt of each part.
+std::int64_t sum_largest_attempts(const UploadKeys& upload);
+
 // For an open upload. The result has only a byte count.
 UploadGarbage find_replaced_attempts(const UploadKeys& upload);
 

@@ -55,18 +55,21 @@ Task<Status> check_same_bucket(Operation& operation, Duration creation_time, boo
 }
 
 // Sets `upload` if the deleted object has parts. Once the commit has begun, a later conditional write has replaced
-// `found`.
+// `found`. If `allows_credit`, it fails with kAlreadyExists instead of letting a plain delete leave those on the quota.
 Task<Status> prepare_delete(Operation& operation, const ObjectName& name, const Record& found,
-                            std::optional<AffectedUpload>& upload, Duration bucket_creation_time,
+                            std::optional<AffectedUpload>& upload, Duration bucket_creation_time, bool allows_credit,
                             bool has_begun_commit) {
+  bool needs_credit = false;
   if (!has_begun_commit) {
     upload = find_manifest_upload(name, found, kDeletedPartsDelay);
-    if (upload) co_await PartCollector::announce_upload(operation.store, *upload);
+    if (upload) needs_credit = !co_await PartCollector::announce_delete(operation.store, *upload);
   } else if (auto later_upload =
                  co_await PartCollector::announce_current_upload(operation.store, name, kDeletedPartsDelay)) {
     upload = std::move(later_upload);
   }
-  co_return co_await check_same_bucket(operation, bucket_creation_time, has_begun_commit);
+  const Status status = co_await check_same_bucket(operation, bucket_creation_time, has_begun_commit);
+  co_return status.ok() && needs_credit&& allows_credit ? absl::AlreadyExistsError("the delete needs a credit")
+                                                        : status;
 }
 
 // Succeeds also if the key does not exist. The bucket is checked after the read, so the version belongs to it.
@@ -95,11 +98,18 @@ Task<Status> delete_key(Operation& operation, ObjectName name, const DeleteCondi
   if (!conditions.is_empty()) co_return co_await delete_matching_key(operation, name, conditions, bucket_creation_time);
   Record deleted;
   std::optional<AffectedUpload> upload;
+  bool allows_credit = true;
   const DeletePrecondition precondition = [&](bool has_begun_commit) {
-    return prepare_delete(operation, name, deleted, upload, bucket_creation_time, has_begun_commit);
+    return prepare_delete(operation, name, deleted, upload, bucket_creation_time, allows_credit, has_begun_commit);
   };
-  const Status status =
+  Status status =
       co_await operation.store.delete_object(make_object_key(name), std::nullopt, &deleted, {}, &precondition);
+  if (absl::IsAlreadyExists(status))
+    status = co_await operation.collector.delete_object_version(operation.store, name, deleted);
+  if (absl::IsAlreadyExists(status)) {
+    allows_credit = false;
+    status = co_await operation.store.delete_object(make_object_key(name), std::nullopt, &deleted, {}, &precondition);
+  }
   operation.collector.schedule_sweep(operation.identity.tenant);
   if (upload) operation.collector.schedule_upload(operation.identity.tenant, std::move(*upload));
   co_return status;

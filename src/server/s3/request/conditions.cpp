@@ -4,6 +4,7 @@
 
 #include "net/http/text.h"
 #include "server/s3/request/error.h"
+#include "storage/store/collection_entry.h"
 
 namespace tierq::s3 {
 namespace {
@@ -67,7 +68,7 @@ void set_replaced_date(ObjectMetadata& metadata, const ObjectMetadata& replaced,
 }  // namespace
 
 Bytes make_deleted_object_metadata(const Record& deleted) {
-  const Result<ObjectMetadata> metadata = decode_stored<ObjectMetadata>(deleted.metadata);
+  const Result<ObjectMetadata> metadata = decode_stored<ObjectMetadata>(remove_credit(deleted.metadata));
   if (!metadata.ok()) return {};
   return encode_stored(
       ObjectMetadata{.modification_time = std::max<Duration>(metadata->modification_time,
@@ -77,7 +78,7 @@ Bytes make_deleted_object_metadata(const Record& deleted) {
 // As in Amazon S3, the date is that of the start: a client takes a file that has changed since for newer.
 void set_object_date(ObjectMetadata& metadata, Duration start_time, const Record& replaced, Duration now) {
   metadata.modification_time = start_time;
-  const Result<ObjectMetadata> previous = decode_stored<ObjectMetadata>(replaced.metadata);
+  const Result<ObjectMetadata> previous = decode_stored<ObjectMetadata>(remove_credit(replaced.metadata));
   if (!previous.ok()) {
     set_replaced_date(metadata, {}, now);
     return;

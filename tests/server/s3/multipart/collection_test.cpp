@@ -2,6 +2,7 @@
 
 #include "runtime/storage_keys.h"
 #include "server/s3/cluster_service_fixture.h"
+#include "server/s3/multipart/upload_credit.h"
 #include "server/s3/race_fixture.h"
 #include "storage/store/usage_counters.h"
 
@@ -21,9 +22,13 @@ class CollectionFixture : public RaceFixture {
     return run_call({"PUT", get_part_target(upload, part_number), Bytes(kPartSize, 'x')}).fields["etag"];
   }
 
-  // What the nodes count for the parts and their collection entries.
+  // What the nodes count for the parts and their collection entries, and for the credits of tombstones.
   std::int64_t sum_part_bytes() {
     std::int64_t sum = 0;
+    for (const Bytes& key : {Bytes("obucket/key"), Bytes("ubucket/key") + '\0' + upload.substr(upload.find('=') + 1)}) {
+      if (const Record record = store.get_record(1, key); !record.exists)
+        sum += get_quota_bytes(make_tenant_key(1, key), record);
+    }
     for (const auto& [key, object] : store.tenants[1]) {
       if (key.starts_with('p') || key.starts_with('g')) sum += get_quota_bytes(make_tenant_key(1, key), object->record);
     }
@@ -164,23 +169,41 @@ TEST_F(CollectionTest, NoPartIsDeletedWhileAnUnavailableEntrySubtractsIt) {
   EXPECT_EQ(sum_part_bytes(), 0);
 }
 
+// The parameter has the first letter of the unavailable key, and whether the request is an abort.
+class CollectionOutageTest : public CollectionTest, public testing::WithParamInterface<std::pair<char, bool>> {};
+INSTANTIATE_TEST_SUITE_P(Keys, CollectionOutageTest,
+                         testing::Values(std::pair('g', true), std::pair('g', false), std::pair('u', false)));
+
+TEST_P(CollectionOutageTest, PartsStopCountingAtOnceAndAreNeverSubtractedTwice) {
+  const auto [prefix, is_abort] = GetParam();
+  if (!is_abort) ASSERT_EQ(get_outcome(completion), "200");
+  const auto no_fault = std::exchange(store.get_fault, [prefix](Step /*step*/, const Bytes& key) {
+    return key.starts_with(prefix) ? absl::UnavailableError("a group has no quorum") : absl::OkStatus();
+  });
+  store.on_change = [&](const Bytes& /*key*/) {
+    EXPECT_GE(sum_part_bytes(), 0);
+    return absl::OkStatus();
+  };
+  ASSERT_EQ(get_outcome({"DELETE", is_abort ? upload : "/bucket/key"}), "204");
+  EXPECT_EQ(sum_part_bytes(), 0);
+  simulator.run_for(3 * kDeletedPartsDelay);
+  restart_gateway(0);
+  simulator.run_for(3 * kPartSweepInterval);
+  EXPECT_EQ(sum_part_bytes(), 0);
+  store.get_fault = no_fault;
+  simulator.run_for(4 * kPartSweepInterval);
+  expect_all_collected();
+  EXPECT_EQ(sum_part_bytes(), 0);
+}
+
 using KnownIssueCollection = CollectionTest;
 
-TEST_F(KnownIssueCollection, PartsStopCountingWhileTheGroupOfTheirEntryIsUnavailable) {
+TEST_F(KnownIssueCollection, PartsOfAReplacedObjectStopCountingWhileTheGroupOfTheirEntryIsUnavailable) {
+  ASSERT_EQ(get_outcome(completion), "200");
   store.get_fault = [](Step /*step*/, const Bytes& key) {
     return key.starts_with('g') ? absl::UnavailableError("a group has no quorum") : absl::OkStatus();
   };
-  ASSERT_EQ(get_outcome({"DELETE", upload}), "204");
-  simulator.run_for(3 * kDeletedPartsDelay);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sum_part_bytes(), 0), "sum_part_bytes");
-}
-
-TEST_F(KnownIssueCollection, PartsOfADeletedObjectStopCountingWhileTheGroupOfItsUploadIsUnavailable) {
-  ASSERT_EQ(get_outcome(completion), "200");
-  store.get_fault = [](Step /*step*/, const Bytes& key) {
-    return key.starts_with('u') ? absl::UnavailableError("a group has no quorum") : absl::OkStatus();
-  };
-  ASSERT_EQ(get_outcome({"DELETE", "/bucket/key"}), "204");
+  ASSERT_EQ(get_outcome({"PUT", "/bucket/key"}), "200");
   simulator.run_for(3 * kDeletedPartsDelay);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sum_part_bytes(), 0), "sum_part_bytes");
 }
@@ -258,6 +281,22 @@ TEST_F(ClusterCollectionTest, APutAnnouncesTheUploadThatCompletedDuringItsTransf
   const Record entry =
       simulator.run_task(cluster_->get_gateway(0).get_objects().read_record(context, "g" + id)).value();
   EXPECT_EQ(get_quota_bytes(make_tenant_key(tenant_.id, "g" + id), entry), -kPartSize);
+}
+
+TEST_F(ClusterCollectionTest, NodesSubtractTheCreditOfATombstoneUntilItIsCleared) {
+  Simulator& simulator = cluster_->get_simulator();
+  TenantStore store(cluster_->get_gateway_process(0), cluster_->get_gateway(0).get_objects(), tenant_.id);
+  for (const char* path : {"/bucket/key", "/bucket/other"}) run_call({"PUT", path, Bytes(kPartSize, 'x')});
+  const TenantChange change{.action = TenantAction::kSet, .name = "tenant", .terms = {.quota_bytes = kPartSize}};
+  ASSERT_TRUE(simulator.run_task(cluster_->get_admin().change_tenants({change})).ok());
+  const Record record = simulator.run_task(store.read_record("obucket/key")).value();
+  const Bytes credit = make_delete_credit({1, 2}, record);
+  ASSERT_TRUE(simulator.run_task(store.delete_object("obucket/key", record.version, nullptr, credit)).ok());
+  simulator.run_for(5s);
+  EXPECT_EQ(run_call({"PUT", "/bucket/empty"}).status, 200);
+  ASSERT_TRUE(simulator.run_task(clear_credits(store, {"bucket", "key"}, {1, 2})).ok());
+  simulator.run_for(5s);
+  EXPECT_EQ(run_call({"PUT", "/bucket/empty"}).status, 507);
 }
 
 }  // namespace
