@@ -93,6 +93,11 @@ class Storage {
 
   // Requires the index of a disk that the storage was opened with.
   virtual Volume& get_volume(std::uint8_t disk_index) = 0;
+
+  // Closes the disk's volume: it drops its waiting jobs, and releases its directory once no job runs. References to it
+  // stay valid. `get_volume` then returns the volume at `path`, where an empty one means the disk's subdirectory of the
+  // index's. Without `path`, it returns one that must not be used.
+  virtual void reopen_volume(std::uint8_t disk_index, std::optional<std::string> path) = 0;
 };
 
 inline Result<std::optional<StoredValue>> to_stored_value(Result<std::optional<Bytes>> value) {

@@ -220,6 +220,10 @@ Status SimCluster::start_role(NodeHost& host) {
   NodeConfig config = config_.node;
   config.id = host.id;
   config.is_declared_empty = host.is_declared_empty;
+  const auto list_disks = [&host, initial_count = config.disk_count] {
+    return std::vector<DiskLocation>(initial_count + host.added_disk_count, {.path = "mount"});
+  };
+  config.disk_source = std::make_shared<DiskSource>(DiskSource{list_disks(), list_disks});
   config.listen_address = make_address(*host.process);
   config.access = access_;
   if (config_.rack_count > 0) config.rack = fmt::format("rack-{}", host.id % config_.rack_count);

@@ -124,6 +124,9 @@ class SimCluster {
 
   // Whether the node's later processes are told that an unused disk replaces their earlier one. `RestartDisk::kEmpty`
   // sets it.
+  // Appends a disk to the node's configuration.
+  void configure_disk(NodeId node) { ++nodes_.at(node).added_disk_count; }
+
   void set_disk_declared_empty(NodeId node, bool is_declared) { nodes_.at(node).is_declared_empty = is_declared; }
 
   SimDisk& get_node_disk(NodeId node) { return nodes_.at(node).disk; }
@@ -147,6 +150,7 @@ class SimCluster {
     std::optional<SimDisk> snapshot;
     Epoch start_epoch = 0;  // The newest epoch that a controller knew when `role` started.
     bool is_declared_empty = false;
+    std::uint8_t added_disk_count = 0;
     std::unique_ptr<SimStorage> storage;
     std::unique_ptr<Node> role;
   };

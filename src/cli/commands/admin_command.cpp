@@ -1,5 +1,6 @@
 #include "cli/commands/admin_command.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include "base/config/units.h"
@@ -83,6 +84,15 @@ void set_admin_action(CLI::App& command, AdminAction action) {
       ->capture_default_str()
       ->group(group);
   set_action(command, [options, action = std::move(action)] { return run_admin_action(*options, action); });
+}
+
+Result<NodeId> parse_node_id(const std::string& text) {
+  constexpr std::string_view kPrefix = "node-";
+  std::uint32_t id = 0;
+  if (absl::SimpleAtoi(text.substr(text.starts_with(kPrefix) ? kPrefix.size() : 0), &id) && std::in_range<NodeId>(id)) {
+    return static_cast<NodeId>(id);
+  }
+  return absl::InvalidArgumentError(fmt::format("ID {}: expected a node id from `tierq node list`", text));
 }
 
 }  // namespace tierq::cli

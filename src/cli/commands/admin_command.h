@@ -13,6 +13,9 @@ using AdminAction = std::function<Task<Status>(AdminClient& admin, bool json)>;
 // Adds the options that select a cluster and --json to `command`, and runs `action` against that cluster.
 void set_admin_action(CLI::App& command, AdminAction action);
 
+// Accepts "3", and "node-3" as `tierq cluster list` prints it.
+Result<NodeId> parse_node_id(const std::string& text);
+
 // Sets `output` to the result of `parse` if `text` has a value. The error names `flag` and the text.
 Status parse_flag(std::string_view flag, const std::optional<std::string>& text, auto& output, auto parse) {
   if (!text) return absl::OkStatus();

@@ -26,6 +26,7 @@ void add_controller_command(CLI::App& program);
 void add_config_commands(CLI::App& program);
 void add_secret_commands(CLI::App& program);
 void add_node_commands(CLI::App& program);
+void add_disk_commands(CLI::App& program);
 void add_status_command(CLI::App& program);
 void add_top_command(CLI::App& program);
 void add_tenant_commands(CLI::App& program);

@@ -54,6 +54,7 @@ int main(int argc, char** argv) {
   cli::add_node_commands(program);
   cli::add_rollout_command(program);
   cli::add_plan_command(program);
+  cli::add_disk_commands(program);
   cli::add_rebalance_commands(program);
   cli::add_repair_commands(program);
   cli::add_recovery_commands(program);

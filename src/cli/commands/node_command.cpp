@@ -1,4 +1,3 @@
-#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 #include "base/config/units.h"
@@ -55,16 +54,6 @@ Task<Status> list_nodes(AdminClient& admin, bool json) {
   }
   json ? print_json(list) : print_table(rows);
   co_return absl::OkStatus();
-}
-
-// Accepts "3", and "node-3" as `tierq cluster list` prints it.
-Result<NodeId> parse_node_id(const std::string& text) {
-  constexpr std::string_view kPrefix = "node-";
-  std::uint32_t id = 0;
-  if (absl::SimpleAtoi(text.substr(text.starts_with(kPrefix) ? kPrefix.size() : 0), &id) && std::in_range<NodeId>(id)) {
-    return static_cast<NodeId>(id);
-  }
-  return absl::InvalidArgumentError(fmt::format("ID {}: expected a node id from `tierq node list`", text));
 }
 
 Task<Status> change_node(bool json, std::string id_text, std::function<Task<Status>(NodeId)> change,

@@ -81,6 +81,20 @@ Status check_storage_unused(Storage& storage, const std::filesystem::path& direc
       fmt::format("--empty-disk: {} holds a node's data; start the node without this flag", directory.string()));
 }
 
+std::vector<DiskLocation> list_disk_locations(const config::NodeFile& file) {
+  return file.disks.empty() ? std::vector<DiskLocation>(file.node.disk_count) : file.disks;
+}
+
+// `index_directory` is that of the running node.
+Result<std::vector<DiskLocation>> load_disk_locations(const std::filesystem::path& config_file,
+                                                      const std::string& index_directory) {
+  const Result<config::NodeFile> file = config::load_node_file(config_file);
+  if (!file.ok()) return file.status();
+  if (file->data_directory == index_directory) return list_disk_locations(*file);
+  return absl::InvalidArgumentError(fmt::format("{} has the index in {}, but the node runs with {}",
+                                                config_file.string(), file->data_directory, index_directory));
+}
+
 void add_role_command(CLI::App& program, const char* name, const char* description,
                       Status (*run)(const std::filesystem::path&)) {
   const auto config_file = std::make_shared<std::string>();
@@ -122,9 +136,14 @@ Status run_node(const std::filesystem::path& config_file, bool is_empty_disk) {
   RealRuntime runtime(fmt::format("node-{}", file->node.id));
   runtime.get_event_loop().set_batch_interval(file->get_batch_interval());
   if (Status status = configure_process(runtime, file->node.test_mode, *file); !status.ok()) return status;
-  StorageLayout layout{.cache_size = file->get_index_memory(), .reserve_size = file->reserved_space};
-  for (const config::DiskSettings& disk : file->disks) layout.volumes.push_back({disk.path, disk.is_failed});
-  const StorageOpener open_storage = [&] { return open_node_storage(runtime, file->data_directory, layout); };
+  file->node.disk_source = std::make_shared<DiskSource>(
+      DiskSource{list_disk_locations(*file), std::bind_front(load_disk_locations, config_file, file->data_directory)});
+  const StorageOpener open_storage = [&] {
+    StorageLayout layout{.cache_size = file->get_index_memory(), .reserve_size = file->reserved_space};
+    for (const DiskLocation& disk : file->node.disk_source->disks)
+      layout.volumes.push_back({disk.path, disk.is_failed});
+    return open_node_storage(runtime, file->data_directory, std::move(layout));
+  };
   file->node.is_declared_empty = is_empty_disk || is_disk_declared(file->data_directory, DiskDeclaration::kEmpty);
   file->node.is_declared_moved = is_disk_declared(file->data_directory, DiskDeclaration::kMoved);
   file->node.connects_ahead = !is_loopback_address(file->node.listen_address);

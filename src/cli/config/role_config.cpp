@@ -53,9 +53,9 @@ void visit_node_storage(auto& visitor, NodeFile& file) {
            (std::filesystem::path(right) / "").lexically_normal();
   };
   const auto count_path = [&](const std::string& path) {
-    return std::ranges::count_if(file.disks, [&](const DiskSettings& disk) { return is_same_path(disk.path, path); });
+    return std::ranges::count_if(file.disks, [&](const DiskLocation& disk) { return is_same_path(disk.path, path); });
   };
-  visitor.visit_tables("disk", file.disks, [&](auto& table, DiskSettings& disk) {
+  visitor.visit_tables("disk", file.disks, [&](auto& table, DiskLocation& disk) {
     table.require_key("path");
     table.visit_path("path", disk.path);
     table.check_value("path", count_path(disk.path) == 1, "an earlier disk has this path");

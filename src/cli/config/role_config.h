@@ -22,12 +22,6 @@ inline constexpr std::uint32_t kMaxLocalNodeCount = 2000;
 inline constexpr std::uint32_t kMaxLocalGatewayCount = 256;
 inline constexpr std::uint32_t kMaxLocalControllerCount = 7;
 
-// A `[[disk]]` table.
-struct DiskSettings {
-  std::string path;
-  bool is_failed = false;  // Lets the node start without the disk's volume.
-};
-
 struct NodeFile {
   NodeConfig node;
   std::string data_directory;  // Of the index. It is the key `index_directory` if there are `disks`.
@@ -38,7 +32,7 @@ struct NodeFile {
   EncryptionMode encryption = EncryptionMode::kRemote;
   MonitoringConfig monitoring;
   std::optional<Duration> batch_interval;
-  std::vector<DiskSettings> disks;  // Without any, the disks are subdirectories of `data_directory`.
+  std::vector<DiskLocation> disks;  // Without any, the disks are subdirectories of `data_directory`.
   std::optional<std::uint64_t> index_memory;
   std::uint64_t reserved_space = 64 * kMiB;  // Allocated beside the index, for deletes on a full volume.
 

@@ -147,6 +147,16 @@ Task<Result<std::vector<NodeStatus>>> AdminClient::list_nodes() {
   co_return std::move(reply->nodes);
 }
 
+Task<Result<std::vector<DiskStatus>>> AdminClient::list_disks(std::optional<NodeId> node) {
+  auto reply = co_await call_leader(control::ListDisks{node});
+  if (!reply.ok()) co_return reply.status();
+  co_return std::move(reply->disks);
+}
+
+Task<Status> AdminClient::change_disk(DiskId disk, DiskAction action) {
+  co_return (co_await call_leader(control::ChangeDisk{runtime_.get_random().draw_bits(), disk, action})).status();
+}
+
 Task<Status> AdminClient::change_node(NodeId node, NodeAction action) {
   co_return (co_await call_leader(control::ChangeNode{runtime_.get_random().draw_bits(), node, action})).status();
 }

@@ -6,6 +6,7 @@
 
 #include "base/task.h"
 #include "control/client/cluster_access.h"
+#include "control/client/disk_messages.h"
 #include "control/client/overview.h"
 #include "control/client/service_record.h"
 #include "control/client/tenant_change.h"
@@ -75,6 +76,9 @@ class AdminClient {
 
   Task<Result<std::vector<NodeStatus>>> list_nodes();  // In order of id.
   Task<Status> change_node(NodeId node, NodeAction action);
+
+  Task<Result<std::vector<DiskStatus>>> list_disks(std::optional<NodeId> node);  // In order of id.
+  Task<Status> change_disk(DiskId disk, DiskAction action);
 
   // Delays the repair of `node` until it has been down for `max_downtime`, each time. No value ends the maintenance.
   // Fails with kFailedPrecondition if `check_stop` would find an obstacle.

@@ -27,6 +27,8 @@ using GroupId = std::uint32_t;
 inline constexpr std::uint32_t kPreviousFormatVersion = 3;
 inline constexpr std::uint32_t kCurrentFormatVersion = 4;
 
+inline constexpr std::size_t kMaxDiskCount = 255;  // Of one node.
+
 struct DiskId {
   NodeId node = 0;
   std::uint8_t index = 0;
@@ -57,6 +59,8 @@ struct DiskInfo {
   std::uint32_t replacement_tag = 0;
 
   bool draining = false;  // An operator asked for its slots to go to other disks.
+
+  [[nodiscard]] bool is_usable() const { return !failed && !draining; }
 
   friend bool operator==(const DiskInfo&, const DiskInfo&) = default;
 };
@@ -160,6 +164,11 @@ struct ClusterMap {
     return group.has_backfill(slot) && std::ranges::none_of(group.backfills, [&](const Backfill& backfill) {
              return backfill.slot == slot && backfill.is_source_complete && is_disk_up(backfill.source);
            });
+  }
+
+  // Whether an operator has asked for the slots of `disk`, which must exist, to go to other disks.
+  [[nodiscard]] bool is_disk_draining(DiskId disk) const {
+    return nodes[disk.node].draining || nodes[disk.node].disks[disk.index].draining;
   }
 
   // Whether the slots of `disk`, which must exist, go to other disks because it is not expected to return.

@@ -88,7 +88,7 @@ class MemberSelector {
     if (unused.empty()) {
       const std::vector<DiskInfo>& disks = map_.nodes[node].disks;
       for (std::size_t index = 0; index < disks.size(); ++index) {
-        if (!disks[index].failed) unused.push_back(static_cast<std::uint8_t>(index));
+        if (disks[index].is_usable()) unused.push_back(static_cast<std::uint8_t>(index));
       }
       random_.shuffle(unused);
     }

@@ -114,9 +114,10 @@ void SlotPlanner::compute_loads() {
       const DiskId disk{static_cast<NodeId>(node), static_cast<std::uint8_t>(index)};
       DiskLoad& load = get_load(disk);
       load.tie_break = random_.draw_fraction() * kTieBreakRange;
-      load.excess += load.tie_break - targets[node];
+      const bool is_draining = map_.is_disk_draining(disk);
+      load.excess += load.tie_break - (is_draining ? 0 : targets[node]);
       load.background_speed = reports_.get_background_speed(disk);
-      load.accepts_slots = is_eligible && map_.is_disk_up(disk) && !reports_.is_full(disk);
+      load.accepts_slots = is_eligible && !is_draining && map_.is_disk_up(disk) && !reports_.is_full(disk);
     }
   }
   update_candidates();
@@ -340,7 +341,7 @@ std::optional<std::size_t> SlotPlanner::find_misplaced_slot(const Group& group) 
   for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
     const DiskId disk = group.disks[slot];
     const NodeInfo& node = map_.nodes[disk.node];
-    if (node.draining && get_load(disk).outgoing_count < max_moves_per_disk_) return slot;
+    if (map_.is_disk_draining(disk) && get_load(disk).outgoing_count < max_moves_per_disk_) return slot;
     if (node.rack.empty() || !topology_.is_rack_exhausted(group, slot, disk.node)) continue;
     if (!result || get_load(disk).excess > get_load(group.disks[*result]).excess) result = slot;
   }
@@ -357,7 +358,7 @@ void SlotPlanner::move_misplaced_members(bool is_rebalance_paused) {
     const Group& group = map_.groups[id];
     const std::optional<std::size_t> slot = find_misplaced_slot(group);
     if (!slot || get_load(group.disks[*slot]).outgoing_count >= max_moves_per_disk_) continue;
-    const bool is_draining = map_.nodes[group.disks[*slot].node].draining;
+    const bool is_draining = map_.is_disk_draining(group.disks[*slot]);
     if (is_rebalance_paused && !is_draining && get_member_deficit(map_, group.disks) == 0) continue;
     if (is_draining ? !is_drainable(id, *slot) : !is_movable(id, *slot)) continue;
     const std::optional<DiskId> destination = select_destination(id, *slot);

@@ -29,7 +29,7 @@ std::size_t count_member_nodes(const ClusterMap& map) {
 }
 
 std::size_t count_working_disks(const NodeInfo& node) {
-  return std::ranges::count(node.disks, false, &DiskInfo::failed);
+  return std::ranges::count_if(node.disks, &DiskInfo::is_usable);
 }
 
 bool is_node_eligible(const NodeInfo& node) { return !node.out && !node.draining && count_working_disks(node) > 0; }

@@ -9,7 +9,7 @@ namespace tierq {
 // True if the node should hold slots. It may be down for the moment.
 bool is_node_eligible(const NodeInfo& node);
 
-// The number of the node's disks that have not failed.
+// The number of the node's disks that have not failed and are not draining.
 std::size_t count_working_disks(const NodeInfo& node);
 
 // The ids in `map.nodes` that are in use, which need not be contiguous.

@@ -111,6 +111,12 @@ enum class MessageType : std::uint8_t {
   kFinalizeUpgrade = 190,
   kReportUpgradeBlocker = 191,
 
+  // Disks: 210 to 214.
+  kListDisks = 210,
+  kChangeDisk = 211,
+  kListVolumes = 212,
+  kChangeVolume = 213,
+
   // Scheduling: 244 to 247.
   kGetTenantCredit = 244,
 

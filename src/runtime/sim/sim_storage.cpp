@@ -94,6 +94,10 @@ Volume& SimStorage::get_volume(std::uint8_t disk_index) {
   return volumes_.try_emplace(disk_index, runtime_, disk_, disk_index, random_).first->second;
 }
 
+void SimStorage::reopen_volume(std::uint8_t disk_index, std::optional<std::string> /*path*/) {
+  if (const auto volume = volumes_.find(disk_index); volume != volumes_.end()) volume->second.drop_writes();
+}
+
 void SimStorage::start_sync() {
   const SimDiskConfig& config = disk_.get_config();
   syncing_count_ = pending_writes_.size();

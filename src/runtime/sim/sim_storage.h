@@ -101,6 +101,7 @@ class SimStorage final : public Storage {
   void write(WriteBatch batch, WriteCallback on_durable) override;
   std::uint64_t get_free_bytes() override { return disk_.get_free_bytes(); }
   Volume& get_volume(std::uint8_t disk_index) override;
+  void reopen_volume(std::uint8_t disk_index, std::optional<std::string> path) override;
 
  private:
   struct PendingWrite {

@@ -161,6 +161,12 @@ void SimVolume::submit_write(Job job, Job on_done) {
   if (writes_.size() == 1) start_write();
 }
 
+void SimVolume::drop_writes() {
+  writes_.clear();
+  unsynced_changes_.clear();
+  write_timer_.cancel();
+}
+
 void SimVolume::start_write() {
   if (get_directory().is_hung) return;
   const SimDiskConfig& config = disk_.get_config();

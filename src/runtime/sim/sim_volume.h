@@ -48,6 +48,9 @@ class SimVolume final : public Volume {
   [[nodiscard]] std::uint64_t get_file_system_id() const override;
   [[nodiscard]] std::string get_name() const override;
 
+  // Forgets the write jobs and the unsynced changes, so that the directory can be exchanged.
+  void drop_writes();
+
  private:
   class File;
 

@@ -10,6 +10,7 @@
 #include "server/controller/log/feed_server.h"
 #include "server/controller/log/poll_queue.h"
 #include "server/controller/log/term_runner.h"
+#include "server/controller/membership/disk_administration.h"
 #include "server/controller/membership/stop_check.h"
 #include "server/controller/membership/upgrade_tracker.h"
 #include "server/controller/tenants/service_store.h"
@@ -367,6 +368,17 @@ class ControllerProcess final : public Controller {
     });
     register_leader_handler<control::ChangeNode>(
         admin, [this](const auto& request, const auto& responder) { change_node(request, responder); });
+    register_leader_handler<control::ListDisks>(admin, [this](const auto& request, const auto& responder) {
+      const MapManager& maps = get_leader().get_maps();
+      scope_.spawn(answer_disk_listing(client_, maps.get_map(), maps.get_reports(), request, responder));
+    });
+    register_leader_handler<control::ChangeDisk>(
+        admin, [this, queue_change](const auto& request, const auto& responder) {
+          if (request.action == DiskAction::kDrain || request.action == DiskAction::kUndrain)
+            return queue_change(request, responder);
+          const MapManager& maps = get_leader().get_maps();
+          scope_.spawn(forward_disk_change(client_, maps.get_map(), maps.get_reports(), request, responder));
+        });
     register_leader_handler<control::SetMaintenance>(admin, queue_change);
     register_leader_handler<control::PauseRebalance>(admin, queue_change);
     register_leader_handler<control::ChangeRepairSettings>(admin, queue_change);

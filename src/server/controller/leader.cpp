@@ -118,6 +118,12 @@ Result<StateChange> Leader::plan_change(const control::ChangeNode& request) {
   return change;
 }
 
+Result<StateChange> Leader::plan_change(const control::ChangeDisk& request) {
+  Result<MapDelta> delta = maps_.change_disk(request.disk, request.action);
+  if (!delta.ok()) return delta.status();
+  return StateChange{.map = std::move(*delta), .request_id = request.request_id};
+}
+
 Result<StateChange> Leader::plan_change(const control::SetMaintenance& request) const {
   if (request.max_downtime.value_or(0s) < 0s) return absl::InvalidArgumentError("max_downtime must not be negative");
   const MaintenanceTable& table = state_.get_maintenance();

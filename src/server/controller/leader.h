@@ -72,6 +72,7 @@ class Leader {
   };
 
   Result<StateChange> plan_change(const control::ChangeNode& request);
+  Result<StateChange> plan_change(const control::ChangeDisk& request);
   Result<StateChange> plan_change(const control::FinalizeUpgrade& request);
   [[nodiscard]] Result<StateChange> plan_change(const control::SetMaintenance& request) const;
   [[nodiscard]] Result<StateChange> plan_change(const control::PauseRebalance& request) const;

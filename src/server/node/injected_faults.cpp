@@ -20,8 +20,7 @@ Status NodeServices::inject_fault(const InjectFault& fault) {
       break;
     case FaultKind::kFailDisk:
       disks_.set_failed(fault.disk_index, true);
-      update_all_memberships();
-      environment_.request_heartbeat();
+      handle_disk_change();
       break;
     case FaultKind::kReplaceDisk:
       replace_disk(fault.disk_index);
@@ -50,8 +49,7 @@ void NodeServices::replace_disk(std::uint8_t disk_index) {
   save_metadata(std::move(batch), [this, disk_index, on_wiped = std::move(on_wiped)](const Status& status) mutable {
     if (status.ok()) on_wiped();
     disks_.set_failed(disk_index, false);
-    update_all_memberships();
-    environment_.request_heartbeat();
+    handle_disk_change();
   });
 }
 

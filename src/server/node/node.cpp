@@ -13,6 +13,7 @@
 #include "server/node/startup/store_succession.h"
 #include "server/node/startup/upgrade_guard.h"
 #include "server/node/startup/volume_adoption.h"
+#include "server/node/startup/volume_state.h"
 #include "server/node/startup/write_count_exchange.h"
 
 namespace tierq {
@@ -168,7 +169,7 @@ class StorageNode final : public Node {
     maps_.register_handlers(server_);  // Until now, the map may have been of another history.
     services_.emplace(
         NodeServices::Environment{config_, runtime_, storage_, maps_, server_, metadata_,
-                                  [this] { heartbeats_->request_heartbeat(); }, [this] { restart_to_drop_records(); },
+                                  [this] { heartbeats_->request_heartbeat(); }, [this] { register_again(); },
                                   replicas_.get_tenants().get_table(), replicas_.get_raises(),
                                   replicas_.get_tenants().get_feed().get_attachment(), std::move(logs_)},
         policy_);
@@ -178,9 +179,10 @@ class StorageNode final : public Node {
     runtime_.get_logger().info("node {} serves at {} from epoch {}", config_.id, get_address(), maps_.get_map().epoch);
   }
 
-  void restart_to_drop_records() {
+  void register_again() {
     if (!heartbeats_->is_answered()) return;
-    runtime_.get_logger().info("node {} registers again to drop the records of interrupted writes", config_.id);
+    runtime_.get_logger().info(
+        "node {} registers again, to drop the records of interrupted writes or to recover a disk", config_.id);
     request_restart_();
   }
 
@@ -254,6 +256,7 @@ class StorageNode final : public Node {
 
 Result<std::unique_ptr<Node>> start_incarnation(NodeConfig config, Runtime& runtime, Storage& storage,
                                                 const Policy& policy, std::function<void()> request_restart) {
+  if (config.disk_source) config.disk_count = static_cast<std::uint8_t>(config.disk_source->disks.size());
   Result<NodeMetadata> metadata = prepare_metadata(config, runtime, storage);
   if (!metadata.ok()) return metadata.status();
   config.is_declared_empty |= is_volume_adopted(storage);

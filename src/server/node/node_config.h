@@ -1,11 +1,13 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 
 #include "control/client/cluster_access.h"
 #include "control/placement/cluster_map.h"
+#include "server/node/disks/disk_source.h"
 #include "storage/device/device_profile.h"
 
 namespace tierq {
@@ -15,6 +17,7 @@ struct NodeConfig {
   std::string listen_address = "127.0.0.1:0";
   std::string advertised_address;  // Defaults to the bound address.
   std::string rack;
+  std::string zone;
   ClusterAccess access;
 
   bool is_declared_empty = false;  // Lets storage that has never been used replace this node's earlier storage.
@@ -24,6 +27,7 @@ struct NodeConfig {
   bool connects_ahead = false;
 
   std::uint8_t disk_count = 12;
+  std::shared_ptr<DiskSource> disk_source;  // If set, it overrides `disk_count`, and `tierq disk` can open volumes.
   DiskProfile disk_profile;
   bool simulate_disks = true;  // If false, the schedulers drive and measure the devices that hold the shards.
   std::optional<DeviceProfile> simulated_device;  // In the simulator, the devices of disks that are not modeled.

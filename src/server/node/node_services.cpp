@@ -99,6 +99,13 @@ void NodeServices::restart_if_dispensable(bool is_urgent) {
   if (std::ranges::none_of(memberships_.get_memberships(), lacks_spare_vote)) environment_.request_restart();
 }
 
+void NodeServices::handle_disk_change() {
+  repairer_.add_worker_pools();
+  auditor_.add_disks();
+  update_all_memberships();
+  environment_.request_heartbeat();
+}
+
 void NodeServices::enable_logs() {
   if (environment_.metadata.format_version < kLogFormatVersion) return;
   for (std::uint8_t index = 0; index < disks_.get_disk_count(); ++index)
@@ -132,6 +139,8 @@ void NodeServices::run_maintenance() {
 }
 
 void NodeServices::fill_report(NodeReport& report) {
+  report.disks.resize(disks_.get_disk_count());  // An added disk has its store id before that is durable.
+  report.disks.front().info.replacement_tag = volume_changer_.get_replacement_tag();
   report.map_epoch = state_.maps.get_map().epoch;
   report.write_count = storage_.get_durable_write_count();
   report.swept_epoch = state_.maps.get_map().min_write_epoch;

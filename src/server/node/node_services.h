@@ -7,6 +7,7 @@
 #include "server/node/catch_up/merge_service.h"
 #include "server/node/catch_up/substitute_tracker.h"
 #include "server/node/disks/shard_migrator.h"
+#include "server/node/disks/volume_changer.h"
 #include "server/node/gc/collection_index.h"
 #include "server/node/gc/sweeper.h"
 #include "server/node/gc/tail_stripe_collector.h"
@@ -66,6 +67,7 @@ class NodeServices {
   std::optional<std::uint32_t> count_free_slots();
   void store_confirmation(MembershipInterval membership_interval, const Bytes& key, Version version);
   void restart_if_dispensable(bool is_urgent);
+  void handle_disk_change();
   void enable_logs();
   void check_log_files();
   void replace_disk(std::uint8_t disk_index);
@@ -102,6 +104,11 @@ class NodeServices {
   CollectionIndex collection_index_{state_.runtime, storage_, environment_.server};
   UsageService usage_service_{state_, environment_.server};
   UsageKeeper usage_keeper_{state_.config.id, state_.maps, usage_service_};
+  VolumeChanger volume_changer_{
+      state_,
+      environment_.metadata,
+      environment_.server,
+      {.on_disk_changed = [this] { handle_disk_change(); }, .request_restart = environment_.request_restart}};
   TimePoint file_check_time_ = TimePoint::min();
   std::uint8_t checked_disk_index_ = 0;
   std::optional<std::uint64_t> slot_bytes_;  // The mean size of a slot, from the first time that the node was full.

@@ -26,6 +26,9 @@ class CachedFiles {
   // Returns no value unless all of the range is cached.
   std::optional<SharedView> find_file_range(const std::string& name, std::uint32_t offset, std::uint32_t size);
 
+  // A file stays open for as long as one of its ranges exists.
+  void close_files() { files_.clear(); }
+
  private:
   struct OpenFile {
     std::shared_ptr<const FileDescriptor> descriptor;

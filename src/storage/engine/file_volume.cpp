@@ -53,7 +53,7 @@ Status convert_errno(int error, const std::string& path) {
   }
 }
 
-class FileVolume final : public Volume {
+class FileVolume final : public ClosableVolume {
  public:
   FileVolume(const VolumeLocation& location, TimerQueue& timers, WorkerPool& workers);
 
@@ -62,6 +62,7 @@ class FileVolume final : public Volume {
   Status remove_file(const std::string& name) override;
   Result<absl::btree_map<std::string, std::uint64_t>> list_file_sizes() override;
   Status check_hole_punching() override;
+  void close() override;
   void submit_write(Job job, Job on_done) override { submit_job(writes_, std::move(job), std::move(on_done)); }
   void submit_read(Job job, Job on_done) override { submit_job(reads_, std::move(job), std::move(on_done)); }
   [[nodiscard]] std::uint64_t get_progress_count() const override { return progress_count_; }
@@ -96,6 +97,7 @@ class FileVolume final : public Volume {
   void submit_job(JobQueue& queue, Job job, Job on_done);
   void start_jobs(JobQueue& queue);
   void probe_space();
+  void release_if_idle();
 
   std::string name_;
   FileDescriptor directory_;
@@ -108,6 +110,7 @@ class FileVolume final : public Volume {
   std::atomic<std::uint64_t> progress_count_ = 0;
   std::atomic<bool> lacks_space_ = false;
   TimePoint space_probe_time_;
+  bool is_closed_ = false;
 };
 
 class OpenFile final : public VolumeFile {
@@ -312,9 +315,25 @@ void FileVolume::start_jobs(JobQueue& queue) {
     workers_.submit_job(std::move(job), [this, &queue, on_done = std::move(callback)]() mutable {
       ++queue.free_thread_count;
       start_jobs(queue);
+      release_if_idle();
       on_done();
     });
   }
+}
+
+void FileVolume::close() {
+  is_closed_ = true;
+  writes_.waiting.clear();
+  reads_.waiting.clear();
+  release_if_idle();
+}
+
+// A running job reads `directory_` and `open_status_`.
+void FileVolume::release_if_idle() {
+  if (!is_closed_ || writes_.free_thread_count + reads_.free_thread_count < kMaxVolumeThreadCount) return;
+  open_status_ = absl::DataLossError("the volume is closed");
+  directory_ = FileDescriptor();
+  cached_files_.close_files();
 }
 
 std::uint64_t FileVolume::get_free_bytes() {
@@ -338,7 +357,8 @@ void FileVolume::probe_space() {
 
 }  // namespace
 
-std::unique_ptr<Volume> open_file_volume(const VolumeLocation& location, TimerQueue& timers, WorkerPool& workers) {
+std::unique_ptr<ClosableVolume> open_file_volume(const VolumeLocation& location, TimerQueue& timers,
+                                                 WorkerPool& workers) {
   return std::make_unique<FileVolume>(location, timers, workers);
 }
 

@@ -19,9 +19,16 @@ struct VolumeLocation {
   std::string name;                // For messages, if not `directory`.
 };
 
+class ClosableVolume : public Volume {
+ public:
+  // Drops the waiting jobs, and releases the directory once no job runs. Every later call then fails.
+  virtual void close() = 0;
+};
+
 // Opens and locks the directory. If that fails, so does every call of the volume: with kNotFound if the directory is
 // missing, and with kFailedPrecondition if it is locked or inaccessible. The volume never touches what appears at the
 // path later. `workers` is destroyed first, so that no job is running when the volume is.
-std::unique_ptr<Volume> open_file_volume(const VolumeLocation& location, TimerQueue& timers, WorkerPool& workers);
+std::unique_ptr<ClosableVolume> open_file_volume(const VolumeLocation& location, TimerQueue& timers,
+                                                 WorkerPool& workers);
 
 }  // namespace tierq

@@ -257,15 +257,24 @@ class RocksStorage final : public Storage, private EventSource {
   std::uint64_t get_free_bytes() override { return directory_->get_free_bytes(); }
 
   Volume& get_volume(std::uint8_t disk_index) override {
-    std::unique_ptr<Volume>& volume = volumes_[disk_index];
+    std::unique_ptr<ClosableVolume>& volume = volumes_[disk_index];
     if (volume) return *volume;
-    const std::string suffix = fmt::format("/disk-{}", disk_index);
-    const VolumeLocation subdirectory{.directory = directory_->get_pinned_path() + suffix,
-                                      .creates_directory = true,
-                                      .name = directory_->get_name() + suffix};
-    volume = open_file_volume(disk_index < volume_locations_.size() ? volume_locations_[disk_index] : subdirectory,
-                              get_loop().get_timers(), volume_workers_);
+    VolumeLocation location = disk_index < volume_locations_.size() ? volume_locations_[disk_index] : VolumeLocation{};
+    if (location.directory.empty()) {
+      const std::string suffix = fmt::format("/disk-{}", disk_index);
+      location.directory = directory_->get_pinned_path() + suffix;
+      location.creates_directory = true;
+      location.name = directory_->get_name() + suffix;
+    }
+    volume = open_file_volume(location, get_loop().get_timers(), volume_workers_);
     return *volume;
+  }
+
+  void reopen_volume(std::uint8_t disk_index, std::optional<std::string> path) override {
+    if (auto volume = volumes_.extract(disk_index)) closed_volumes_.emplace_back(std::move(volume.mapped()))->close();
+    volume_locations_.resize(std::max<std::size_t>(volume_locations_.size(), disk_index + 1));
+    if (path) volume_locations_[disk_index].directory = *path;
+    volume_locations_[disk_index].is_failed = !path;
   }
 
  private:
@@ -380,7 +389,8 @@ class RocksStorage final : public Storage, private EventSource {
   bool has_lost_segment_ = false;
 
   std::vector<VolumeLocation> volume_locations_;
-  std::map<std::uint8_t, std::unique_ptr<Volume>> volumes_;
+  std::map<std::uint8_t, std::unique_ptr<ClosableVolume>> volumes_;
+  std::vector<std::unique_ptr<ClosableVolume>> closed_volumes_;  // A few for each command of an operator.
   WorkerPool volume_workers_;
   WorkerPool readers_;
   WorkerThread writer_;

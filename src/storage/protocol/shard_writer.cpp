@@ -363,7 +363,7 @@ class WriteRound {
       const auto node = static_cast<NodeId>((first_node + offset) % map.nodes.size());
       if (map.nodes[node].disks.empty() || is_assigned_a_shard(node) || is_full(node)) continue;
       const DiskId disk{node, static_cast<std::uint8_t>(disk_choice % map.nodes[node].disks.size())};
-      const bool is_preferred = !map.nodes[node].draining && !is_late(disk);
+      const bool is_preferred = !map.is_disk_draining(disk) && !is_late(disk);
       if (add_candidate(disk, is_preferred ? Preference::kSubstitute : Preference::kLateOrDrainingSubstitute)) break;
     }
     return best_disk;

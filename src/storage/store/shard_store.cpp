@@ -7,13 +7,6 @@ namespace {
 
 constexpr Duration kFormattingRetryDelay = 10s;
 
-// The superblock comes after the mark, so that a missing mark is a sign of damage.
-Status format_volume(Volume& volume, const Superblock& superblock, std::uint64_t release_number) {
-  Status status = save_release_mark(volume, release_number);
-  if (status.ok()) status = save_superblock(volume, superblock);
-  return status.ok() ? volume.remove_file(kEmptyDiskMarkerName) : status;
-}
-
 Status read_uncached_block(Volume& volume, const std::string& name, std::uint64_t random_bits) {
   const auto file = volume.open_file(name);
   const Result<std::uint64_t> size = file.ok() ? (*file)->get_size() : file.status();
@@ -89,7 +82,16 @@ void ShardStore::finish_formatting(const Superblock& superblock) {
   });
 }
 
+void ShardStore::detach_volume() {
+  failure_.Update(absl::DataLossError("the disk is detached"));
+  jobs_.cancel_jobs();
+  if (!log_) return;
+  log_->writer.cancel_jobs();
+  log_->space.cancel_jobs();
+}
+
 void ShardStore::finish_migration() {
+  if (has_failed()) return;
   binding_.has_shard_values = false;
   storage_.write_deferred([&](WriteBatch& batch) { catalog_.stage_binding(batch, binding_); },
                           [](const Status& /*status*/) {});
@@ -216,7 +218,9 @@ void ShardStore::index_entry(const LogEntry& appended) {
                CatalogEntry{.id = header.id, .modeled_size = header.modeled_size, .address = address});
 }
 
+// A store that has failed at its start lacks the binding, which an erasure would overwrite.
 void ShardStore::erase_shard(const ShardId& id) {
+  if (has_failed()) return;
   const Result<std::optional<CatalogEntry>> found = find_entry(id);
   if (found.ok() && !found->has_value() && !has_shard_values()) return;
   change_entry(id, found.value_or(std::nullopt).value_or(CatalogEntry{.id = id}), std::nullopt);
@@ -225,7 +229,7 @@ void ShardStore::erase_shard(const ShardId& id) {
 // A shard whose entry is unreadable counts as missing anyway, and a mark would overwrite its address.
 bool ShardStore::mark_suspect(const ShardId& id) {
   std::optional<CatalogEntry> entry = find_entry(id).value_or(std::nullopt);
-  if (!entry || std::exchange(entry->is_suspect, true)) return false;
+  if (!entry || has_failed() || std::exchange(entry->is_suspect, true)) return false;
   change_entry(id, std::nullopt, std::move(entry));
   return true;
 }

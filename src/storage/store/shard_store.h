@@ -70,6 +70,9 @@ class ShardStore {
   // Above the address of every shard.
   [[nodiscard]] LogAddress get_log_end() const { return log_end_; }
 
+  // Fails the store, and ends its operations without waiting for the volume. It changes the index no more.
+  void detach_volume();
+
   // After an I/O error in a change of the volume, it takes no other. The cause was logged.
   [[nodiscard]] bool has_failed() const { return !failure_.ok(); }
 

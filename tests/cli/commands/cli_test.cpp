@@ -167,6 +167,39 @@ TEST_F(CliTest, DeclarationOfADiskHoldsForOneReplacement) {
   EXPECT_THAT(output, HasSubstr("Mount the node's current volume"));
 }
 
+// The procedures of docs/operations.md. Renaming a directory stands for a mount.
+TEST_F(CliTest, DisksAreAddedAndReplacedWhileTheirNodeRuns) {
+  ASSERT_EQ(run_script(R"(tierq cluster up --directory "$DIR" --nodes 9 --gateways 1 --config small.toml
+      . "./$DIR/env"; run_aws() { aws --endpoint-url "$AWS_ENDPOINT_URL" s3 --quiet "$@"; }
+      aws --endpoint-url "$AWS_ENDPOINT_URL" s3 mb s3://bucket; seq 1000000 > file; run_aws cp file s3://bucket/key
+      wait_for_disk() {
+        for step in $(seq 600); do tierq disk list 0 | grep -Eq "^0 +$1" && return; sleep 0.1; done; return 1
+      }
+      node="$DIR/node-0"; read pid rest < "$node/pid"; kill $pid; flock "$node/data" true; wait_for_disk '0 +down'
+      mv "$node"/data/disk-? "$node"
+      sed '/^disks_per_node/d; /^.disk.$/,/^$/d; s/^data_dir/index_dir/' "$node/config.toml" > "$node/disks.toml"
+      append_disk() { printf '[[disk]]\npath = "%s"\n' $1 >> "$node/disks.toml"; }
+      append_disk disk-0; append_disk disk-1
+      tierq node --config "$node/disks.toml" 2> node.log & trap "kill $!" EXIT; wait_for_disk '0 +up.*disk-0'
+      mkdir "$node/added"; append_disk added
+      if tierq disk add 0; then exit 1; fi
+      touch "$node/added/empty-disk"; tierq disk add 0; wait_for_disk '2 +up[a-z, ]+[1-9]'
+      if tierq disk detach 0 0; then exit 1; fi
+      tierq disk drain 0 0; wait_for_disk '0 +drained'; tierq disk detach 0 0
+      flock --nonblock "$node/disk-0" true; mv "$node/disk-0" earlier
+      if tierq disk replace 0 0; then exit 1; fi
+      mkdir "$node/disk-0"; cp "$DIR/node-1/data/disk-0/SUPERBLOCK" "$node/disk-0"
+      if tierq disk replace 0 0; then exit 1; fi
+      rm -r "$node/disk-0"; mkdir "$node/disk-0"; touch "$node/disk-0/empty-disk"
+      tierq disk replace 0 0; wait_for_disk '0 +up[a-z, ]+[1-9]'
+      run_aws cp s3://bucket/key copy; cmp file copy; grep -c ' serves at ' node.log)"),
+            0)
+      << output;
+  EXPECT_THAT(output, testing::AllOf(HasSubstr("as it is without its mount"), HasSubstr("disk 0 of node 0 is in use"),
+                                     HasSubstr("the directory does not exist"),
+                                     HasSubstr("it is the volume of disk 0 of node 1"), testing::EndsWith("\n1\n")));
+}
+
 using KnownIssueImport = CliTest;
 
 TEST_F(KnownIssueImport, LeavesTheFilesOfTheVolumeUnchanged) {

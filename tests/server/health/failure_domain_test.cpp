@@ -188,6 +188,7 @@ TEST_F(FailureDomainTest, AMigrationSourceWhoseOnlyDiskIsReplacedCountsAsMissing
       EXPECT_TRUE(map.is_rebuilding(map.groups[id], backfill.slot)) << "group " << id;
   }
   EXPECT_THAT(fetch_unprotected_racks(), testing::Not(testing::IsEmpty()));
+  EXPECT_TRUE(fetch_status().is_serving);
 }
 
 // The groups have four members in rack 0 after the repair of node 1, and the controllers stop as it returns.

@@ -417,6 +417,16 @@ TEST(ShardStoreRollbackTest, ListsNoMissingShardWithoutAReport) {
   }
 }
 
+// Without the binding, a later start would take a missing mount for an unused volume.
+TEST_F(ShardStoreTest, AStoreThatHasFailedAtItsStartKeepsTheBinding) {
+  ASSERT_TRUE(write_shard(0, "data").ok());
+  start();
+  store.emplace(runtime, *storage, 0, LogState{.failure = absl::DataLossError("injected")});
+  store->erase_shard(make_id(0));
+  simulator.run_for(1s);
+  EXPECT_NE(get_catalog().load_binding().value().value().volume_id, 0);
+}
+
 TEST_F(ShardStoreTest, WipeDropsTheWriteInProgressAndFreesAllSpace) {
   ASSERT_TRUE(write_shard(0, "data").ok());
   Status status;

@@ -5,6 +5,7 @@
 #include "control/placement/group_creation.h"
 #include "control/placement/group_quorum.h"
 #include "control/placement/salvage.h"
+#include "server/controller/membership/disk_administration.h"
 #include "server/controller/membership/membership.h"
 #include "server/controller/membership/volume_validation.h"
 
@@ -12,7 +13,6 @@ namespace tierq {
 namespace {
 
 constexpr std::size_t kMaxLabelLength = 255;
-constexpr std::size_t kMaxDiskCount = 255;
 
 // A longer outage of the controllers says nothing about when a node failed.
 constexpr Duration kMaxLeaderlessSilence = 2s;
@@ -285,6 +285,12 @@ std::optional<MapDelta> MapManager::plan_epoch() {
   std::optional<MapDelta> delta = editor_.take_delta();
   if (delta) request_plan();
   return delta;
+}
+
+Result<MapDelta> MapManager::change_disk(DiskId disk, DiskAction action) {
+  if (Status status = apply_disk_action(editor_, disk, action); !status.ok()) return status;
+  reports_.record_node_change(editor_.get_next_epoch());
+  return make_empty_epoch();
 }
 
 MapDelta MapManager::finalize_upgrade() {

@@ -39,13 +39,7 @@ std::uint32_t count_dependent_members(const ReportTable& reports, GroupId group,
 }
 
 Status drain_node(MapEditor& editor, NodeId id) {
-  const ClusterMap& map = editor.get_map();
-  const std::size_t remaining_count =
-      std::ranges::count_if(map.nodes, is_node_eligible) - (is_node_eligible(map.nodes[id]) ? 1 : 0);
-  if (remaining_count < kGroupSize) {
-    return absl::FailedPreconditionError(
-        fmt::format("draining node {} would leave {} nodes, and a stripe needs {}", id, remaining_count, kGroupSize));
-  }
+  if (Status status = check_node_dispensable(editor.get_map(), id); !status.ok()) return status;
   editor.edit_node(id).draining = true;
   return absl::OkStatus();
 }
@@ -103,8 +97,12 @@ std::vector<DiskInfo> get_reported_disks(const NodeInfo& node, const NodeReport&
   for (std::size_t index = 0; index < disks.size(); ++index) {
     disks[index].failed = index >= report.disks.size() || report.disks[index].info.failed;
     if (disks[index].failed) continue;
-    disks[index].store_id = report.disks[index].info.store_id;
-    disks[index].replacement_tag = report.disks[index].info.replacement_tag;
+    const DiskInfo& reported = report.disks[index].info;
+    // The drain of a volume ends with its replacement.
+    disks[index].draining &=
+        disks[index].store_id == reported.store_id && disks[index].replacement_tag == reported.replacement_tag;
+    disks[index].store_id = reported.store_id;
+    disks[index].replacement_tag = reported.replacement_tag;
   }
   return disks;
 }
@@ -139,8 +137,9 @@ void clear_finished_backfills(MapEditor& editor, const ReportTable& reports) {
     const auto is_finished = [&](const Backfill& backfill) {
       const NodeId holder = map.groups[id].disks[backfill.slot].node;
       // A source that is down may still have shards of the lost objects.
-      const bool is_drained = backfill.source.node != holder && map.nodes[backfill.source.node].draining &&
-                              map.is_disk_up(backfill.source) && reports.lacks_only_lost_shards(id, backfill.slot);
+      const bool is_drained = backfill.source != map.groups[id].disks[backfill.slot] &&
+                              map.is_disk_draining(backfill.source) && map.is_disk_up(backfill.source) &&
+                              reports.lacks_only_lost_shards(id, backfill.slot);
       if (!is_drained && !reports.is_complete(id, backfill.slot)) return false;
       // While the new holder is also needed for another slot's shards, its loss would cost a stripe two shards.
       return backfill.source.node == holder || map.is_disk_lost(backfill.source) ||
@@ -203,6 +202,14 @@ std::uint32_t count_unmerged_slots(const ClusterMap& map, const ReportTable& rep
 Status check_node_exists(const ClusterMap& map, NodeId id) {
   if (id < map.nodes.size() && !map.nodes[id].address.empty()) return absl::OkStatus();
   return absl::NotFoundError(fmt::format("node {} does not exist", id));
+}
+
+Status check_node_dispensable(const ClusterMap& map, NodeId id) {
+  const std::size_t remaining_count =
+      std::ranges::count_if(map.nodes, is_node_eligible) - (is_node_eligible(map.nodes[id]) ? 1 : 0);
+  if (remaining_count >= kGroupSize) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("draining node {} would leave {} nodes, and a stripe needs {}", id, remaining_count, kGroupSize));
 }
 
 Status apply_node_action(MapEditor& editor, const ReportTable& reports, NodeId id, NodeAction action) {

@@ -33,6 +33,9 @@ std::uint32_t count_unmerged_slots(const ClusterMap& map, const ReportTable& rep
 
 Status check_node_exists(const ClusterMap& map, NodeId id);
 
+// Fails unless the other nodes can hold the slots of node `id`.
+Status check_node_dispensable(const ClusterMap& map, NodeId id);
+
 // Edits nothing if it fails.
 Status apply_node_action(MapEditor& editor, const ReportTable& reports, NodeId id, NodeAction action);
 

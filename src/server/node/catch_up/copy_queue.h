@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <vector>
 
 #include "server/node/catch_up/group_merger.h"
@@ -16,7 +17,7 @@ class CopyQueue {
   using FinishHandler = std::function<void(const MembershipPtr&, const Status&)>;
 
   CopyQueue(NodeState node, GroupMerger& merger, FinishHandler on_finished)
-      : node_(node), merger_(merger), on_finished_(std::move(on_finished)), queues_(node.disks.get_disk_count()) {}
+      : node_(node), merger_(merger), on_finished_(std::move(on_finished)) {}
 
   // Requires a `copy_cursor`.
   void enqueue_copy(MembershipPtr membership);
@@ -33,7 +34,7 @@ class CopyQueue {
   NodeState node_;
   GroupMerger& merger_;
   FinishHandler on_finished_;
-  std::vector<Queue> queues_;                        // By disk.
+  std::map<std::uint8_t, Queue> queues_;             // By disk.
   TimePoint unneeded_page_time_ = TimePoint::min();  // When a page that nothing awaits is due.
   TaskScope tasks_;
 };

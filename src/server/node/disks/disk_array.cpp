@@ -74,17 +74,32 @@ DiskArray::DiskArray(const NodeConfig& config, const DiskProfile& nominal_profil
       min_free_bytes_(config.min_free_bytes),
       test_mode_(config.test_mode),
       has_real_devices_(!config.simulate_disks && !config.simulated_device),
-      are_disks_modeled_(config.simulate_disks) {
-  for (std::uint8_t index = 0; index < config.disk_count; ++index)
-    units_.emplace_back(make_disk(config, nominal_profile, runtime, policy), runtime, storage, index,
-                        std::move(logs[index]));
+      are_disks_modeled_(config.simulate_disks),
+      make_disk_([&config, nominal_profile, &runtime, &policy] {
+        return make_disk(config, nominal_profile, runtime, policy);
+      }) {
+  for (std::uint8_t index = 0; index < config.disk_count; ++index) open_disk(index, logs[index]);
   run_maintenance();
 }
 
-void DiskArray::set_stage_handler(const StageHandler& handler) {
-  for (std::uint8_t index = 0; index < get_disk_count(); ++index)
-    get_shards(index).set_stage_handler(
-        [handler, index](WriteBatch& batch, const Bytes& key) { handler(batch, index, key); });
+// A replaced disk keeps its queue, whose counters only grow, and whose cost model follows the new device.
+void DiskArray::open_disk(std::uint8_t disk_index, const LogState& log) {
+  if (disk_index == units_.size()) units_.push_back({.disk = make_disk_()});
+  Unit& unit = units_[disk_index];
+  unit.shards = std::make_unique<ShardStore>(runtime_, storage_, disk_index, log);
+  unit.shards->set_stage_handler(
+      [this, disk_index](WriteBatch& batch, const Bytes& key) { on_stage_(batch, disk_index, key); });
+  unit.failed = false;
+  unit.failed_probe_count = 0;
+}
+
+void DiskArray::detach_disk(std::uint8_t disk_index) {
+  Unit& unit = units_[disk_index];
+  unit.failed = true;
+  unit.has_hung = false;
+  for (const IoKind kind : {IoKind::kRead, IoKind::kWrite})
+    unit.disk->fail_io(kind, absl::DataLossError("the disk has failed"));
+  unit.shards->detach_volume();
 }
 
 void DiskArray::read_shard(std::uint8_t disk_index, ShardId id, const IoTags& tags, bool verify_data,
@@ -393,7 +408,7 @@ void DiskArray::maintain_disk(std::uint8_t disk_index) {
   }
   if (is_stalled(*unit.disk)) unit.disk->fail_io(IoKind::kRead, make_late_device_status());
   if (is_failed(disk_index)) return;
-  unit.is_volume_full = unit.shards.get_free_bytes() < min_free_bytes_;
+  unit.is_volume_full = unit.shards->get_free_bytes() < min_free_bytes_;
   free_space(disk_index);
   if (unit.is_probing || !unit.disk->needs_probe()) return;
   unit.is_probing = true;
@@ -406,7 +421,7 @@ void DiskArray::maintain_disk(std::uint8_t disk_index) {
           on_complete();
           finish_probe(disk_index, result);
         };
-        status.ok() && !are_disks_modeled_ ? unit.shards.start_probe(std::move(on_done)) : on_done(status);
+        status.ok() && !are_disks_modeled_ ? unit.shards->start_probe(std::move(on_done)) : on_done(status);
       });
 }
 
@@ -425,12 +440,13 @@ void DiskArray::finish_probe(std::uint8_t disk_index, const Status& status) {
 // The model has no cost for it. A disk that is nearly full must not wait for the tenants' load to fall.
 void DiskArray::free_space(std::uint8_t disk_index) {
   Unit& unit = units_[disk_index];
-  if (unit.is_freeing_space || is_failed(disk_index) || !unit.shards.is_maintenance_due()) return;
+  if (unit.is_freeing_space || is_failed(disk_index) || !unit.shards->is_maintenance_due()) return;
   unit.is_freeing_space = true;
-  const IoTags tags{.io_class = unit.shards.get_free_bytes() < 2 * min_free_bytes_ ? IoClass::kRepair : IoClass::kScrub,
-                    .modeled_size = kVolumeBlockSize,
-                    .timeout = kProbeTimeout,
-                    .preload = are_disks_modeled_};
+  const IoTags tags{
+      .io_class = unit.shards->get_free_bytes() < 2 * min_free_bytes_ ? IoClass::kRepair : IoClass::kScrub,
+      .modeled_size = kVolumeBlockSize,
+      .timeout = kProbeTimeout,
+      .preload = are_disks_modeled_};
   submit_io(
       disk_index, IoKind::kWrite, tags,
       [this, &unit, disk_index](const Status& status, const qos::Receipt& /*receipt*/, Disk::Completion on_complete) {
@@ -439,7 +455,7 @@ void DiskArray::free_space(std::uint8_t disk_index) {
           unit.is_freeing_space = false;
           if (result.ok()) free_space(disk_index);
         };
-        status.ok() ? unit.shards.start_maintenance(std::move(on_done)) : on_done(status);
+        status.ok() ? unit.shards->start_maintenance(std::move(on_done)) : on_done(status);
       });
 }
 
@@ -448,8 +464,8 @@ bool DiskArray::has_full_disk() const { return is_index_full_ || std::ranges::an
 std::uint64_t DiskArray::get_free_bytes(std::uint64_t reserve_bytes) const {
   absl::btree_map<std::uint64_t, std::uint64_t> free_bytes;  // By file system.
   for (const Unit& unit : units_) {
-    if (!unit.failed && !unit.shards.has_failed())
-      free_bytes[unit.shards.get_volume().get_file_system_id()] = unit.shards.get_volume().get_free_bytes();
+    if (!unit.failed && !unit.shards->has_failed())
+      free_bytes[unit.shards->get_volume().get_file_system_id()] = unit.shards->get_volume().get_free_bytes();
   }
   std::uint64_t sum = 0;
   for (const auto& [id, byte_count] : free_bytes) sum += byte_count - std::min(byte_count, reserve_bytes);

@@ -39,7 +39,7 @@ class DiskArray {
 
   // `handler` can add writes to each batch that stores a shard of `key` or marks one as suspect.
   using StageHandler = std::function<void(WriteBatch&, std::uint8_t disk_index, const Bytes& key)>;
-  void set_stage_handler(const StageHandler& handler);
+  void set_stage_handler(StageHandler handler) { on_stage_ = std::move(handler); }
 
   // Concurrent tenant reads of one shard share one I/O. `verify_data` is as for `ShardCatalog::read_shard`. A shard
   // whose read fails, for any reason, is marked as suspect. A suspect shard that passes `verify_data` is stored again.
@@ -93,9 +93,17 @@ class DiskArray {
   // True if a disk that has failed by hanging completes I/O again, and none hangs now. It stays failed in this array.
   [[nodiscard]] bool has_recovered_disk() const;
 
+  // Fails the disk, and ends its I/O without waiting for the device. Reads may still wait for the index.
+  void detach_disk(std::uint8_t disk_index);
+  [[nodiscard]] bool has_pending_reads(std::uint8_t disk_index) const { return units_[disk_index].loading_count > 0; }
+
+  // Serves the disk from the storage's current volume. It is the next disk, or a detached one without pending reads
+  // whose writes of the index have ended.
+  void open_disk(std::uint8_t disk_index, const LogState& log);
+
   // A failed disk refuses all I/O. After a write of the index fails, every disk is failed.
   [[nodiscard]] bool is_failed(std::uint8_t disk_index) const {
-    return storage_.has_failed() || units_[disk_index].failed || units_[disk_index].shards.has_failed();
+    return storage_.has_failed() || units_[disk_index].failed || units_[disk_index].shards->has_failed();
   }
   void set_failed(std::uint8_t disk_index, bool failed) { units_[disk_index].failed = failed; }
 
@@ -113,7 +121,7 @@ class DiskArray {
 
   [[nodiscard]] std::uint8_t get_disk_count() const { return static_cast<std::uint8_t>(units_.size()); }
   Disk& get_disk(std::uint8_t disk_index) { return *units_[disk_index].disk; }
-  ShardStore& get_shards(std::uint8_t disk_index) { return units_[disk_index].shards; }
+  ShardStore& get_shards(std::uint8_t disk_index) { return *units_[disk_index].shards; }
 
   [[nodiscard]] std::size_t get_queued_count() const;
   std::size_t take_max_queued_count() { return std::exchange(max_queued_count_, get_queued_count()); }
@@ -123,11 +131,8 @@ class DiskArray {
 
  private:
   struct Unit {
-    Unit(std::unique_ptr<Disk> queue, Runtime& runtime, Storage& storage, std::uint8_t disk_index, const LogState& log)
-        : disk(std::move(queue)), shards(runtime, storage, disk_index, log) {}
-
     std::unique_ptr<Disk> disk;
-    ShardStore shards;
+    std::unique_ptr<ShardStore> shards;
     bool failed = false;
     bool has_hung = false;
     bool is_probing = false;
@@ -192,6 +197,8 @@ class DiskArray {
   // own.
   bool are_disks_modeled_;
 
+  std::function<std::unique_ptr<Disk>()> make_disk_;
+  StageHandler on_stage_ = [](WriteBatch& /*batch*/, std::uint8_t /*disk_index*/, const Bytes& /*key*/) {};
   std::deque<Unit> units_;
   absl::flat_hash_map<ReadKey, SharedRead> shared_reads_;
   absl::btree_map<std::uint64_t, Load> loads_;  // By id, and so by age. Excludes those that have timed out.

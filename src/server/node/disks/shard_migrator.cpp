@@ -14,13 +14,13 @@ ShardMigrator::ShardMigrator(NodeState node) : node_(node) {
 }
 
 Task<> ShardMigrator::migrate_disk(std::uint8_t disk_index) {
-  ShardStore& shards = node_.disks.get_shards(disk_index);
-  while (!shards.has_log()) co_await sleep_until(node_.runtime, node_.runtime.get_next_tick(kPollInterval));
-  if (!shards.has_shard_values()) co_return;
+  const auto get_shards = [&]() -> ShardStore& { return node_.disks.get_shards(disk_index); };  // It can be replaced.
+  while (!get_shards().has_log()) co_await sleep_until(node_.runtime, node_.runtime.get_next_tick(kPollInterval));
+  if (!get_shards().has_shard_values()) co_return;
   // The last shards that were written as values are in the catalog after this.
   if (!(co_await node_.write_records({})).ok()) co_return;
   while (!co_await run_pass(disk_index)) co_await sleep_for(node_.runtime, kPassInterval);
-  shards.finish_migration();
+  get_shards().finish_migration();
 }
 
 Task<bool> ShardMigrator::run_pass(std::uint8_t disk_index) {

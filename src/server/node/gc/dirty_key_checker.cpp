@@ -94,7 +94,8 @@ bool DirtyKeyChecker::has_own_shards(std::uint8_t disk_index, const Bytes& key) 
 void DirtyKeyChecker::notify_lacking_member(const ShardId& id, const Lookup& lookup) {
   const ClusterMap& map = node_.maps.get_map();
   const KeyLocation location = node_.memberships.locate_key(id.key);
-  if (!map.nodes[node_.config.id].draining || id.shard_index >= kGroupSize ||
+  const NodeInfo& self = map.nodes[node_.config.id];
+  if (!(self.draining || std::ranges::any_of(self.disks, &DiskInfo::draining)) || id.shard_index >= kGroupSize ||
       map.groups[location.get_group()].has_backfill(location.get_slot(id.shard_index))) {
     return;
   }

@@ -21,7 +21,7 @@ MembershipTable::MembershipTable(NodeId self, MapClient& maps, RecordStore& reco
       disks_(disks),
       handlers_(std::move(handlers)),
       by_group_(maps.get_map().groups.size()),
-      by_disk_(disks.get_disk_count()) {}
+      by_disk_(kMaxDiskCount) {}
 
 void MembershipTable::update_memberships(const MapChanges& changes, const std::vector<std::uint64_t>& store_ids) {
   if (changes.is_replaced || !changes.nodes.empty()) node_change_epoch_ = maps_.get_map().epoch;

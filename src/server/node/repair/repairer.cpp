@@ -142,8 +142,13 @@ Repairer::Repairer(NodeState node, std::function<void()> on_slot_restored)
       reader_(node.maps),
       record_writer_(node.maps),
       timer_(node.runtime.get_timers(), [this] { start_workers(); }) {
+  add_worker_pools();
+}
+
+void Repairer::add_worker_pools() {
+  const auto first_index = static_cast<std::uint8_t>(pools_.size() / 2);
   for (const bool is_rebalancing : {false, true}) {
-    for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index) {
+    for (std::uint8_t index = first_index; index < node_.disks.get_disk_count(); ++index) {
       pools_.push_back({.disk_index = index, .is_rebalancing = is_rebalancing});
     }
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "server/node/node_state.h"
 #include "storage/protocol/record_writer.h"
 #include "storage/protocol/shard_reader.h"
@@ -19,6 +21,9 @@ class Repairer {
   // Modeled bytes restored so far.
   [[nodiscard]] std::uint64_t get_repaired_bytes() const { return repaired_bytes_; }
   [[nodiscard]] std::uint64_t get_rebalanced_bytes() const { return rebalanced_bytes_; }
+
+  // Call when the node has a new disk.
+  void add_worker_pools();
 
  private:
   struct Job {
@@ -65,7 +70,7 @@ class Repairer {
   std::function<void()> on_slot_restored_;
   ShardReader reader_;
   RecordWriter record_writer_;
-  std::vector<WorkerPool> pools_;
+  std::deque<WorkerPool> pools_;
   std::uint64_t repaired_bytes_ = 0;
   std::uint64_t rebalanced_bytes_ = 0;
   Timer timer_;

@@ -16,11 +16,16 @@ Bytes make_progress_key(std::uint8_t disk_index) { return make_storage_key(KeySp
 
 Auditor::Auditor(NodeState node, GroupMerger& merger, std::function<void()> on_finished)
     : node_(node), merger_(merger), on_finished_(std::move(on_finished)), signal_(node.runtime) {
-  for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index) {
+  add_disks();
+  tasks_.spawn(run_audits());
+}
+
+void Auditor::add_disks() {
+  for (auto index = static_cast<std::uint8_t>(progress_.size()); index < node_.disks.get_disk_count(); ++index) {
     const std::optional<Bytes> value = node_.storage.get(make_progress_key(index)).value_or(std::nullopt);
     progress_.push_back(wire::decode<Progress>(value.value_or("")).value_or(Progress{}));
   }
-  tasks_.spawn(run_audits());
+  signal_.notify();
 }
 
 void Auditor::request_full_audit() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "server/node/catch_up/group_merger.h"
 
 namespace tierq {
@@ -21,6 +23,9 @@ class Auditor {
   // Continues the audits that an error has interrupted.
   void resume_audits() { signal_.notify(); }
 
+  // Call when the node has a new disk.
+  void add_disks();
+
  private:
   struct Progress {
     bool is_finished = false;
@@ -38,7 +43,7 @@ class Auditor {
   NodeState node_;
   GroupMerger& merger_;
   std::function<void()> on_finished_;
-  std::vector<Progress> progress_;  // By disk index.
+  std::deque<Progress> progress_;  // By disk index.
   Signal signal_;
   TaskScope tasks_;
 };

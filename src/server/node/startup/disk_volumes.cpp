@@ -4,20 +4,16 @@
 
 #include <set>
 
-#include "base/codec.h"
 #include "runtime/completion.h"
-#include "runtime/storage_keys.h"
+#include "server/node/startup/volume_state.h"
 #include "storage/store/log/log_recovery.h"
 #include "storage/store/log/volume_jobs.h"
 
 namespace tierq {
 namespace {
 
-Bytes make_replacement_tag_key() { return make_storage_key(KeySpace::kNodeMetadata, std::string_view("replaced")); }
-
 Status make_refusal(Storage& storage, std::uint8_t disk_index, std::string_view cause) {
-  return absl::FailedPreconditionError(
-      fmt::format("cannot use {} as disk {}: {}", storage.get_volume(disk_index).get_name(), disk_index, cause));
+  return make_volume_refusal(storage.get_volume(disk_index), disk_index, cause);
 }
 
 Status make_empty_volume_refusal(Storage& storage, std::uint8_t disk_index) {
@@ -45,6 +41,12 @@ class VolumeOpener {
       : runtime_(runtime), storage_(storage), config_(config), metadata_(metadata), logs_(config.disk_count) {}
 
   Task<Result<DiskVolumes>> open_volumes() {
+    for (std::uint8_t index = 0; index < config_.disk_count; ++index) {
+      if (!is_disk_detached(storage_, index)) continue;
+      runtime_.get_logger().warn("disk {} is detached, until `tierq disk replace` or `tierq disk attach`", index);
+      storage_.reopen_volume(index, std::nullopt);
+      logs_[index].failure = absl::DataLossError("the disk is detached");
+    }
     co_await run_on_all_disks(&VolumeOpener::check_disk);
     if (!refusal_.ok()) co_return refusal_;
     const bool is_disk_replaced = !replaced_disks_.empty();
@@ -55,6 +57,7 @@ class VolumeOpener {
       if (log.failure.ok() && !log.superblock && !log.has_empty_disk_marker)
         co_return make_empty_volume_refusal(storage_, index);
     }
+    if (Status status = has_log ? check_added_disks() : absl::OkStatus(); !status.ok()) co_return status;
     if (is_disk_replaced || (has_log && metadata_.format_version < kLogFormatVersion)) {
       metadata_.format_version = kLogFormatVersion;
       renew_store_ids();
@@ -70,19 +73,26 @@ class VolumeOpener {
  private:
   using DiskStep = Task<Status> (VolumeOpener::*)(std::uint8_t disk_index);
 
-  // The controllers recognize the node by the store id of its first disk or of a working one. If no other is left, the
-  // first disk keeps its id and gets a new tag, and an inventory of all groups finds that its shards are missing.
   void renew_store_ids() {
     bool has_other_id = false;
     for (std::uint8_t index = 1; index < config_.disk_count; ++index)
       has_other_id = has_other_id || (logs_[index].superblock && !replaced_disks_.contains(index));
-    if (!has_other_id && replaced_disks_.erase(0) > 0) {
-      const Bytes prefix = make_storage_key(KeySpace::kInventoryMark);
-      batch_.erase_range(prefix, get_prefix_end(prefix));
-      batch_.put(make_replacement_tag_key(),
-                 wire::encode(static_cast<std::uint32_t>(runtime_.get_random().draw_bits() | 1U)));
+    for (const std::uint8_t index : replaced_disks_)
+      stage_disk_replacement(batch_, metadata_, index, has_other_id, runtime_.get_random());
+  }
+
+  // An added mount point must be declared, as for `tierq disk add`.
+  Status check_added_disks() {
+    const auto stored = load_node_metadata(storage_);
+    if (!stored.ok() || !config_.disk_source) return stored.status();
+    for (auto index = static_cast<std::uint8_t>(stored->value_or(NodeMetadata{}).store_ids.size());
+         index < config_.disk_count; ++index) {
+      const LogState& log = logs_[index];
+      if (log.failure.ok() && !log.superblock && !log.has_empty_disk_marker &&
+          !config_.disk_source->disks[index].path.empty())
+        return make_refusal(storage_, index, describe_missing_marker());
     }
-    for (const std::uint8_t index : replaced_disks_) metadata_.store_ids[index] = runtime_.get_random().draw_bits();
+    return absl::OkStatus();
   }
 
   Task<> run_on_all_disks(DiskStep step) {
@@ -145,13 +155,9 @@ class VolumeOpener {
     if (!log.segment_sizes.empty()) return absl::DataLossError(fmt::format("its file {} is missing", kSuperblockName));
     if (log.binding.volume_id != 0 && !log.has_empty_disk_marker)
       return make_empty_volume_refusal(storage_, disk_index);
-    if (absl::IsPermissionDenied(hole_status))
-      return refuse("the node cannot write there: " + get_message(hole_status));
+    if (absl::IsPermissionDenied(hole_status)) return refuse(describe_hole_failure(hole_status));
     if (absl::IsUnimplemented(hole_status)) {
-      const std::string cause = fmt::format(
-          "deletes would free no space on its file system, because {}. Use ext4 or "
-          "XFS with blocks of 4 KiB",
-          get_message(hole_status));
+      const std::string cause = describe_hole_failure(hole_status);
       // A store of an earlier version must open.
       if (metadata_.cluster_id == 0 || log.has_empty_disk_marker) return refuse(cause);
       runtime_.get_logger().error("{}: {}", storage_.get_volume(disk_index).get_name(), cause);
@@ -186,11 +192,6 @@ Task<Result<DiskVolumes>> open_disk_volumes(Runtime& runtime, Storage& storage, 
                                             NodeMetadata& metadata) {
   VolumeOpener opener(runtime, storage, config, metadata);
   co_return co_await opener.open_volumes();
-}
-
-std::uint32_t load_replacement_tag(Storage& storage) {
-  const std::optional<Bytes> encoded = storage.get(make_replacement_tag_key()).value_or(std::nullopt);
-  return wire::decode<std::uint32_t>(encoded.value_or("")).value_or(0);
 }
 
 Status check_volume_cluster(Storage& storage, std::uint8_t disk_index, const LogState& log, std::uint64_t cluster_id) {

@@ -23,9 +23,6 @@ struct DiskVolumes {
 Task<Result<DiskVolumes>> open_disk_volumes(Runtime& runtime, Storage& storage, const NodeConfig& config,
                                             NodeMetadata& metadata);
 
-// The `DiskInfo::replacement_tag` of the first disk. Every other disk gets a new store id when it is replaced.
-std::uint32_t load_replacement_tag(Storage& storage);
-
 // Fails if the volume of a disk belongs to another cluster. A new index does not know its cluster until it has joined.
 Status check_volume_cluster(Storage& storage, std::uint8_t disk_index, const LogState& log, std::uint64_t cluster_id);
 

@@ -23,6 +23,9 @@ class DetachableStorage final : public Storage {
   }
   std::uint64_t get_free_bytes() override { return storage_.get_free_bytes(); }
   Volume& get_volume(std::uint8_t disk_index) override { return storage_.get_volume(disk_index); }
+  void reopen_volume(std::uint8_t disk_index, std::optional<std::string> path) override {
+    storage_.reopen_volume(disk_index, std::move(path));
+  }
 
   void write(WriteBatch batch, WriteCallback on_durable) override {
     callbacks_.push_back(std::move(on_durable));

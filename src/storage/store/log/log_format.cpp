@@ -170,6 +170,13 @@ Status save_release_mark(Volume& volume, std::uint64_t release_number) {
   return status.ok() ? (*file)->sync() : status;
 }
 
+// The superblock comes after the mark, so that a missing mark is a sign of damage.
+Status format_volume(Volume& volume, const Superblock& superblock, std::uint64_t release_number) {
+  Status status = save_release_mark(volume, release_number);
+  if (status.ok()) status = save_superblock(volume, superblock);
+  return status.ok() ? volume.remove_file(kEmptyDiskMarkerName) : status;
+}
+
 LogAddress choose_address(std::uint32_t segment, std::uint32_t end, std::uint32_t size) {
   const auto next_block = static_cast<std::uint32_t>(round_up_to_block(end));
   return {segment, size <= kMaxPackedEntrySize && end + size <= next_block ? end : next_block, size};

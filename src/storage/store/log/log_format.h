@@ -80,6 +80,9 @@ Status save_superblock(Volume& volume, const Superblock& superblock);
 std::optional<std::uint64_t> load_release_mark(Volume& volume);
 Status save_release_mark(Volume& volume, std::uint64_t release_number);
 
+// Writes the release mark and the superblock, and removes the file `kEmptyDiskMarkerName`.
+Status format_volume(Volume& volume, const Superblock& superblock, std::uint64_t release_number);
+
 // The address of an entry of `size` bytes that follows the offset `end`.
 LogAddress choose_address(std::uint32_t segment, std::uint32_t end, std::uint32_t size);
 

@@ -190,7 +190,7 @@ void LogSpace::check_next_files(absl::AnyInvocable<void(const std::string& path)
   next_checked_segment_ = entry == segment_sizes_.end() ? 0 : entry->first;
   is_checking_ = true;
   jobs_.submit_write(
-      [sizes = std::move(sizes)](Volume& volume) {
+      [sizes = std::move(sizes)](Volume& volume) -> Result<std::string> {
         for (const auto& [segment, size] : sizes) {
           const auto file = volume.open_file(make_segment_name(segment));
           if (file.ok() ? (*file)->get_size().value_or(size) < size : absl::IsNotFound(file.status()))
@@ -198,9 +198,9 @@ void LogSpace::check_next_files(absl::AnyInvocable<void(const std::string& path)
         }
         return std::string();
       },
-      [this, on_loss = std::move(on_loss)](const std::string& path) mutable {
+      [this, on_loss = std::move(on_loss)](const Result<std::string>& path) mutable {
         is_checking_ = false;
-        if (!path.empty()) on_loss(path);
+        if (path.ok() && !path->empty()) on_loss(*path);
       });
 }
 

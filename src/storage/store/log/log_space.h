@@ -37,6 +37,8 @@ class LogSpace {
   // Checks a bounded number of segment files, in turn. Calls `on_loss` if one is missing or short.
   void check_next_files(absl::AnyInvocable<void(const std::string& path)> on_loss);
 
+  void cancel_jobs() { jobs_.cancel_jobs(); }
+
  private:
   struct Step;
 

@@ -25,6 +25,8 @@ class LogWriter {
   // Callbacks run from the event loop, in the order of these calls and of the addresses.
   void append_entry(LogEntryHeader header, Bytes data, Callback on_durable);
 
+  void cancel_jobs() { jobs_.cancel_jobs(); }
+
   [[nodiscard]] bool is_writing() const { return is_writing_; }
 
   // Makes later entries go to a new segment. Returns the number of the last one that an earlier entry may be in.

@@ -29,6 +29,9 @@ struct DamageableStorage final : Storage {
   }
   std::uint64_t get_free_bytes() override { return storage.get_free_bytes(); }
   Volume& get_volume(std::uint8_t disk_index) override { return storage.get_volume(disk_index); }
+  void reopen_volume(std::uint8_t disk_index, std::optional<std::string> path) override {
+    storage.reopen_volume(disk_index, std::move(path));
+  }
   void check_files(WriteCallback on_checked) override {
     write({}, [this, on_checked = std::move(on_checked)](const Status& status) mutable {
       on_checked(status.ok() ? file_status : status);
