@@ -69,6 +69,7 @@ groups:
           )
           and on (tenant) min by (tenant) (min_over_time(tierq_tenant_backlog_ratio[5m])) >= 0.95
           unless on (class) max_over_time(tierq_cluster_shedding[5m]) == 1
+          unless on (tenant) max_over_time(tierq_tenant_throttled{cause="class_limit"}[5m]) == 1
         for: 5m
         labels: {severity: critical, promise: reservation}
         annotations:

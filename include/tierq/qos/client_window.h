@@ -25,6 +25,7 @@ struct Operation {
   bool is_blocked = false;     // It waits for a retry, a commit or another operation, and not for a disk.
   State state = State::kFinished;
   Feedback feedback;  // Set at the release.
+  ClassIndex traffic_class = 0;
 
   // The fields below belong to the scheduler.
   bool is_resumed = false;
@@ -57,6 +58,7 @@ class ClientWindow {
 
   void start_operation(Operation& operation, TimePoint now);
   void set_price(Operation& operation, Cost price);
+  void raise_priority(Operation& operation);  // Gives an active operation `Feedback::has_priority`.
   void suspend_operation(Operation& operation);
 
   // Suspends the stuck operations with `is_blocked` if no completion does, because they fill the window. A sequencer

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <map>
+#include <memory>
 #include <unordered_map>
 
 #include "tierq/qos/linked_list.h"
@@ -31,6 +32,15 @@ class Sequencer {
   struct Tenant;
   struct Session;
 
+  // One traffic class of a flow.
+  struct ClassFlow {
+    ClassReport report;
+    GrantCounts granted;
+    Cost granted_price{};           // As `Flow::granted_service`.
+    ClassScheduler::Demand demand;  // Its part of the class's demand in `Tenant::classes`.
+    bool has_priority = false;
+  };
+
   struct Flow {
     Tenant* tenant = nullptr;
     Session* session = nullptr;
@@ -46,6 +56,7 @@ class Sequencer {
     std::uint64_t sent_sequence = 0;  // Of the first reply with its latest change, or 0.
     Flow* previous = nullptr;
     Flow* next = nullptr;
+    std::vector<ClassFlow> classes;  // Empty unless the tenant has `classes`.
 
     [[nodiscard]] bool needs_grant() const;
     [[nodiscard]] Cost get_next_price() const;  // An estimate.
@@ -90,6 +101,10 @@ class Sequencer {
     double owed_rate = 0;
     TimePoint owed_time;
 
+    // Null until a client reports a traffic class.
+    std::unique_ptr<ClassScheduler> classes;
+    std::uint32_t class_timer_index = 0;
+
     [[nodiscard]] double get_owed() const { return owed + (owed_rate * to_double(time - owed_time)); }
     [[nodiscard]] double get_equal_share() const { return 1 / std::max(static_cast<double>(active_flow_count), 1.0); }
   };
@@ -124,9 +139,20 @@ class Sequencer {
   void find_short_window(Tenant& tenant) const;
   void find_expiring_request(Tenant& tenant) const;
   void schedule_tenant(Tenant& tenant);
+  void grant_request(Flow& flow, Cost price, bool is_reserved);
   void release_requests(const Backlog& others, TimePoint now);
   FlowGrant make_grant(Flow& flow, TimePoint now);
   SequencerReply make_reply(Session& session, const SequencerReport& report, TimePoint now);
+
+  // sequencer_classes.cpp
+  void accept_classes(Flow& flow, const FlowReport& report);
+  void settle_class_grants(Flow& flow, std::span<const ClassReport> reports);
+  static void update_class_demand(Flow& flow);
+  ClassScheduler::Plan plan_classes(Tenant& tenant);
+  bool schedule_classes(Tenant& tenant);
+  void grant_class_request(Tenant& tenant, const ClassScheduler::Plan& plan, bool is_reserved);
+  void release_early_requests(TimePoint now);
+  static std::vector<ClassGrant> make_class_grants(const Flow& flow);
 
   Cost unit_cost_;
   Duration client_lease_;
@@ -136,6 +162,7 @@ class Sequencer {
   RatePlan plan_;
   std::map<ClientId, Session> sessions_;
   std::map<TenantId, Tenant> tenants_;
+  TagHeap<Tenant, &Tenant::class_timer_index> class_timers_;
   std::size_t heard_count_ = 0;
   double in_flight_ = 0;      // Of the heard sessions.
   double granted_price_ = 0;  // Of their grants on the way.

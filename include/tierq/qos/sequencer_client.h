@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <span>
 #include <unordered_map>
@@ -23,8 +24,9 @@ class SequencerClient {
   SequencerClient(ClientId id, Cost unit_cost, ClientWindow& window)
       : id_(id), unit_cost_(unit_cost), window_(window), fallback_(unit_cost) {}
 
-  // Methods that take a tenant require an earlier call of this one.
-  void set_tenant(TenantId tenant, const TenantRates& rates, std::uint64_t version, TimePoint now);
+  // Methods that take a tenant require an earlier call of this one. `classes` is empty, or indexed by `ClassIndex`.
+  void set_tenant(TenantId tenant, const TenantRates& rates, std::uint64_t version, TimePoint now,
+                  std::span<const ClassRates> classes = {});
 
   // Returns the tenant's queued operations, which are finished.
   std::vector<Operation*> remove_tenant(TenantId tenant, TimePoint now);
@@ -78,10 +80,17 @@ class SequencerClient {
   [[nodiscard]] const Backlog& get_backlog() const { return backlog_; }
   [[nodiscard]] std::size_t get_queued_count() const { return queued_count_; }
 
-  struct FlowStatus {
+  struct QueueStatus {
     std::size_t queued_count = 0;
     Cost queued_price{};
     Cost continuation_price{};  // The continuations' part of `queued_price`.
+  };
+
+  struct ClassStatus : QueueStatus {
+    bool is_at_limit = false;  // Its own.
+  };
+
+  struct FlowStatus : QueueStatus {
     double share = 0;
     bool is_under_reservation = false;
     bool is_under_limit = true;
@@ -90,22 +99,48 @@ class SequencerClient {
   };
   [[nodiscard]] const FlowStatus& get_flow_status(TenantId tenant) const { return flows_.at(tenant).status; }
 
+  // By `ClassIndex`. Empty if the tenant has never had classes.
+  [[nodiscard]] std::span<const ClassStatus> get_class_statuses(TenantId tenant) const;
+
  private:
+  struct Queue {
+    LinkedList<Operation> operations;
+    Operation* last_continuation = nullptr;
+    Operation* last_late = nullptr;  // Up to it, operations have too little time left.
+    Cost overtaking_debt{};          // What continuations get before another operation overtakes them.
+    Cost exact_price_credit{};       // What operations with an exact price get before the next one with an estimate.
+  };
+
+  struct ClassFlow {
+    Queue queue;
+    GrantCounts received;
+    Cost service{};
+  };
+
+  // A flow keeps them once it has them, because their counts are totals of the session.
+  struct Classes {
+    explicit Classes(TimePoint now) : scheduler(now) {}
+
+    ClassScheduler scheduler;  // For the fallback.
+    std::vector<ClassRates> rates;
+    std::size_t count = 1;  // The most that the tenant has had.
+    std::array<ClassFlow, kClassIndexCount> flows;
+    std::array<ClassStatus, kClassIndexCount> statuses;
+  };
+
   struct Flow : FairQueue::Account {
     TenantId tenant = 0;
     std::uint64_t policy_version = 0;
     FlowStatus status;
-    LinkedList<Operation> queue;
-    Operation* last_continuation = nullptr;  // In `queue`.
-    Operation* last_late = nullptr;          // In `queue`. Up to it, operations have too little time left.
+    Queue queue;  // Unused if it has `classes`.
+    std::unique_ptr<Classes> classes;
+    std::uint32_t class_timer_index = 0;
 
     // What its requests need beyond the usual latency, for later stripes, hot disks or the limit. Failures raise it.
     Duration extra_time{};
     TimePoint extra_raise_time = TimePoint::min();  // When `extra_time` last rose.
     Cost in_flight{};
     Cost refund_credit{};
-    Cost overtaking_debt{};     // What continuations get before another operation overtakes them.
-    Cost exact_price_credit{};  // What operations with an exact price get before the next one with an estimate.
 
     double underestimate = 0;  // What recent prices have exceeded their estimates by, at `correction_time`.
     TimePoint correction_time;
@@ -121,6 +156,8 @@ class SequencerClient {
     bool is_policy_known = false;              // To the sequencer.
     bool is_changed = false;                   // In `changed_`.
     std::uint64_t sent_sequence = 0;           // Of the first report with its latest change, or 0.
+
+    Queue& get_queue(ClassIndex index) { return classes ? classes->flows[index].queue : queue; }
   };
 
   void update_flow(Flow& flow, TimePoint now);
@@ -134,9 +171,9 @@ class SequencerClient {
   static void insert_operation(Flow& flow, Operation& operation, TimePoint now);
   [[nodiscard]] Duration get_required_time(const Flow& flow, bool is_reserved) const;
   [[nodiscard]] bool needs_more_time(const Flow& flow, const Operation& operation, TimePoint now) const;
-  [[nodiscard]] Operation& select_operation(Flow& flow, bool is_reserved, TimePoint now) const;
-  [[nodiscard]] static Operation& select_operation_by_expiry(Flow& flow, TimePoint min_expiry);
-  [[nodiscard]] static Operation& apply_exact_price_credit(Flow& flow, Operation& default_operation,
+  [[nodiscard]] Operation& select_operation(Flow& flow, ClassIndex index, bool is_reserved, TimePoint now) const;
+  [[nodiscard]] static Operation& select_operation_by_expiry(Queue& queue, bool is_limited, TimePoint min_expiry);
+  [[nodiscard]] static Operation& apply_exact_price_credit(Queue& queue, Operation& default_operation,
                                                            TimePoint min_expiry, TimePoint now);
   void remove_queued(Flow& flow, Operation& operation);
   [[nodiscard]] bool has_priority(const Flow& flow, const Operation& operation) const;
@@ -146,9 +183,24 @@ class SequencerClient {
   [[nodiscard]] bool is_shed(const Flow& flow) const;
   [[nodiscard]] bool has_room() const;
   void release_operation(Flow& flow, Operation& operation, bool is_reserved, TimePoint now);
-  void charge_service(Flow& flow, Cost price, bool is_reserved);
+  void charge_service(Flow& flow, const Operation& operation, Cost price);
+  [[nodiscard]] bool has_priority_room(const Flow& flow, const Operation& operation, double rate) const;
+  void schedule_fallback(Flow& flow);
   FairQueue::Account* select_fallback_account(TimePoint now);
   void accept_grant(const FlowGrant& grant, TimePoint now);
+  Operation& release_granted(Flow& flow, ClassIndex index, bool is_reserved_grant, const FlowGrant& grant,
+                             TimePoint now);
+
+  // sequencer_client_classes.cpp
+  static void set_classes(Flow& flow, std::span<const ClassRates> rates, TimePoint now);
+  static void count_class_operation(Flow& flow, const Operation& operation, int sign);
+  static void report_classes(const Flow& flow, FlowReport& report);
+  void accept_class_grants(Flow& flow, const FlowGrant& grant, GrantCounts counts, TimePoint now);
+  void set_class_priority(const Flow& flow, Operation& operation);
+  ClassScheduler::Plan plan_classes(Flow& flow);
+  bool schedule_classes(Flow& flow);
+  Operation& release_planned(Flow& flow, ClassIndex index, const ClassScheduler::Plan& plan, TimePoint now);
+  Operation* dequeue_early(TimePoint now);
 
   ClientId id_;
   Cost unit_cost_;
@@ -159,7 +211,8 @@ class SequencerClient {
   std::unordered_map<TenantId, Flow> flows_;
   std::vector<Flow*> opened_;  // Those that have had an operation.
   std::vector<Flow*> changed_;
-  std::vector<Operation*> granted_;  // In reverse order.
+  std::vector<Operation*> granted_;                       // In reverse order.
+  TagHeap<Flow, &Flow::class_timer_index> class_timers_;  // Only while the sequencer is silent.
   std::size_t queued_count_ = 0;
 
   std::uint64_t session_start_ = 1;

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "tierq/qos/class_scheduler.h"
 #include "tierq/qos/fair_queue.h"
 #include "tierq/qos/load_meter.h"
 
@@ -36,6 +37,22 @@ struct FlowPolicy {
   // When the tenant's entitlement covers its next request, as far as the client knows. A new sequencer starts there.
   Duration release_delay{};
   bool has_history = false;  // The flow has had grants in an earlier session.
+  std::vector<ClassRates> classes;
+};
+
+// One traffic class's part of a `FlowReport`.
+struct ClassReport {
+  std::uint16_t waiting_count = 0;
+  Cost mean_waiting_price{};
+  GrantCounts received;
+  Cost service{};
+};
+
+// One traffic class's part of a `FlowGrant`.
+struct ClassGrant {
+  GrantCounts granted;
+  bool has_priority = false;  // Of the latest grant.
+  bool is_at_limit = false;
 };
 
 struct FlowReport {
@@ -52,6 +69,7 @@ struct FlowReport {
   std::optional<float> active_share;
   Cost first_waiting_price{};                     // Zero if unknown.
   std::optional<Duration> first_waiting_timeout;  // Until that request's client gives up, if within a window.
+  std::vector<ClassReport> classes;  // By `ClassIndex`. Empty if all its requests are of the default class.
 };
 
 struct FlowGrant {
@@ -70,6 +88,8 @@ struct FlowGrant {
 
   // When the granted requests are due, if a window would end short without them.
   std::optional<Duration> deadline;
+
+  std::vector<ClassGrant> classes;  // As in `FlowReport`.
 };
 
 // The tenants that wait for the virtual time of one or more sequencers.

@@ -32,6 +32,8 @@ std::vector<Interval> list_faults(const history::RunRecord& record) {
 bool is_light(const history::TenantRecord& tenant, const std::vector<Attempt>& attempts) {
   std::map<std::int64_t, double> demand;
   for (const Attempt& attempt : attempts) demand[attempt.scheduled / 1s] += attempt.price_units;
+  const auto has_limit = [](const TrafficClass& entry) { return entry.limit.has_value(); };
+  if (std::ranges::any_of(tenant.policies.front().policy.classes, has_limit)) return false;
   return tenant.saturated.empty() && std::ranges::all_of(demand, [&](const auto& entry) {
            const double reservation = get_policy(tenant, entry.first * 1s).reservation;
            return entry.second <= kMaxDemandFraction * reservation * (1 + kRoundingError);

@@ -18,7 +18,11 @@ Verdict check_weight(const RunView& view);
 Verdict check_overload(const RunView& view);
 Verdict check_isolation(const RunView& view);
 
-// Runs all checkers, each on its own thread, and returns their verdicts in the order above.
+// The shares of each tenant's traffic classes. `view` is of the result of `history::split_classes`.
+Verdict check_class_weight(const RunView& view);
+
+// Runs all checkers, each on its own thread, and returns their verdicts in the order above. Those of
+// `reservation`, `limit`, `weight` and `isolation` cover the traffic classes too.
 std::vector<Verdict> check_promises(const RunView& view);
 
 inline std::vector<Verdict> check_promises(const history::RunRecord& record) { return check_promises(RunView(record)); }

@@ -110,6 +110,10 @@ Duration RunView::find_excuse_end(const Attempt& attempt) const {
 
 std::vector<WorkItem> RunView::build_work_items(std::size_t tenant) const {
   const std::vector<Interval> pauses = find_client_pauses(record_, record_.tenants[tenant].client);
+  std::array<bool, qos::kClassIndexCount> has_class_limit{};
+  for (const history::ClassRecord& entry : record_.classes) {
+    if (entry.tenant == tenant) has_class_limit[entry.index] = entry.record.policies.front().policy.limit.has_value();
+  }
   std::vector<WorkItem> items;
   items.reserve(attempt_indexes_[tenant].size());
   for (const Request& request : build_requests(tenant)) {
@@ -122,7 +126,8 @@ std::vector<WorkItem> RunView::build_work_items(std::size_t tenant) const {
       const Duration sent = finished >= attempt.sent ? attempt.sent : request.first_sent;
       const bool may_have_waited = std::ranges::any_of(
           pauses, [&](Interval pause) { return pause.contains(finished) && sent < pause.end - kExcuseDelay; });
-      const bool excused = finished <= request.excused_until;
+      const bool excused =
+          finished <= request.excused_until || has_class_limit[attempt.request % qos::kClassIndexCount];
       items.push_back({.scheduled = excused ? attempt.scheduled : std::max(attempt.scheduled, request.excused_until),
                        .finished = finished,
                        .deadline = attempt.completed <= deadline || !attempt.is_success() ? deadline : kForever,

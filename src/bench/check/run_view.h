@@ -31,7 +31,7 @@ struct WorkItem {
   double price_units = 0;
   std::uint16_t gateway = 0;
   bool served = false;
-  bool excused = false;  // It finished before its excuse ended.
+  bool excused = false;  // It finished before its excuse ended, or its traffic class has a limit of its own.
 };
 
 // A record with the indexes that the checkers share. Per-tenant data is built on demand, to bound memory use.

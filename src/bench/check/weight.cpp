@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <map>
 #include <ranges>
 #include <span>
 
@@ -109,6 +110,37 @@ void check_share(const history::RunRecord& record, const Contender& contender, I
   });
 }
 
+struct Share {
+  const Contender* contender;
+  double spare_units;
+};
+
+std::vector<Share> list_shares(const history::RunRecord& record, const std::vector<Contender>& contenders,
+                               std::size_t window_index) {
+  std::vector<Share> shares;
+  for (const Contender& contender : contenders) {
+    if (const std::optional<double> spare = get_spare_units(record, contender, window_index))
+      shares.push_back({&contender, *spare});
+  }
+  return shares;
+}
+
+void compare_shares(const history::RunRecord& record, const std::vector<Share>& shares, std::size_t window_index,
+                    Verdict& verdict) {
+  if (shares.size() < 2) return;
+  const Interval window = get_window(window_index, kWeightWindow);
+  double total_spare = 0;
+  double total_weight = 0;
+  for (const auto& [contender, spare] : shares) {
+    total_spare += spare;
+    total_weight += get_policy(*contender->tenant, window.begin).weight;
+  }
+  for (const auto& [contender, spare] : shares) {
+    const double expected = total_spare * get_policy(*contender->tenant, window.begin).weight / total_weight;
+    check_share(record, *contender, window, spare, expected, verdict);
+  }
+}
+
 void check_busy_fraction(const DiskUsage& usage, Interval window, Verdict& verdict) {
   const double live_time = usage.live_time.get_sum(window);
   if (live_time <= 0) return;
@@ -122,6 +154,20 @@ void check_busy_fraction(const DiskUsage& usage, Interval window, Verdict& verdi
 }
 
 }  // namespace
+
+Verdict check_class_weight(const RunView& view) {
+  const history::RunRecord& record = view.get_record();
+  const std::size_t window_count = count_windows(record.duration, kWeightWindow);
+  std::map<TenantId, std::vector<Contender>> tenants;
+  for (Contender& contender : find_contenders(view, window_count))
+    tenants[contender.tenant->id].push_back(std::move(contender));
+  Verdict verdict{.promise = "weight"};
+  for (const auto& [id, contenders] : tenants) {
+    for (std::size_t index = 0; index < window_count; ++index)
+      compare_shares(record, list_shares(record, contenders, index), index, verdict);
+  }
+  return verdict;
+}
 
 Verdict check_weight(const RunView& view) {
   const history::RunRecord& record = view.get_record();
@@ -140,28 +186,15 @@ Verdict check_weight(const RunView& view) {
   for (std::size_t index = 0; index < window_count; ++index) {
     const Interval window = get_window(index, kWeightWindow);
     if (overlaps_any(degraded, window)) continue;
-    std::vector<std::pair<const Contender*, double>> shares;
-    double total_spare = 0;
-    double total_weight = 0;
+    const std::vector<Share> shares = list_shares(record, contenders, index);
     std::size_t key_count = 0;
-    for (const Contender& contender : contenders) {
-      const std::optional<double> spare = get_spare_units(record, contender, index);
-      if (!spare) continue;
-      shares.emplace_back(&contender, *spare);
-      total_spare += *spare;
-      total_weight += get_policy(*contender.tenant, window.begin).weight;
-      key_count += contender.tenant->keys.size();
-    }
+    for (const Share& share : shares) key_count += share.contender->tenant->keys.size();
     if (key_count == 0 || key_count < std::size_t{record.node_count} * record.disks_per_node) continue;
     // Keys are not spread over added nodes until the rebalancing has ended, and it must go on to count.
     const bool is_rebalancing = get_disk_share(usage, {IoClass::kRebalance}, window) > 0;
     if (!are_cores_busy(record)) check_busy_fraction(is_rebalancing ? initial_usage : usage, window, verdict);
-    if (shares.size() < 2) continue;
-    has_compared_shares = true;
-    for (const auto& [contender, spare] : shares) {
-      const double expected = total_spare * get_policy(*contender->tenant, window.begin).weight / total_weight;
-      check_share(record, *contender, window, spare, expected, verdict);
-    }
+    has_compared_shares = has_compared_shares || shares.size() >= 2;
+    compare_shares(record, shares, index, verdict);
   }
   if (verdict.margin && are_cores_busy(record))
     verdict.message += "; the cores were busy, so the disks' load is not judged";

@@ -51,6 +51,14 @@ struct TenantRecord {
   std::vector<KeyRecord> keys;
 };
 
+// One traffic class as if it were a tenant, with its tenant's id and its own rates.
+struct ClassRecord {
+  TenantRecord record;
+  std::uint32_t tenant = 0;     // Index into `RunRecord::tenants`.
+  std::uint32_t first_key = 0;  // In that tenant's `keys`.
+  ClassIndex index = 0;         // The remainder of its requests' numbers modulo `qos::kClassIndexCount`.
+};
+
 enum class Action : std::uint8_t {
   kKill,
   kPause,
@@ -147,6 +155,8 @@ struct RunRecord {
   // Whether the runner went on sampling after `duration` until repair ended or stopped making progress. If so, repair
   // that is still pending in the last samples breaks `repair_floor`.
   bool waited_for_repair = false;
+
+  std::vector<ClassRecord> classes;  // Of the tenants that define any, each in order from its default class.
 
   [[nodiscard]] DiskProfile get_actual_profile() const { return device_profile.value_or(disk_profile); }
 };

@@ -13,10 +13,11 @@ struct TenantAssignment {
   native::Credentials credentials;
   std::uint16_t client = 0;                // The generator that sends the tenant's requests.
   std::uint32_t first_request = 0;         // Above the request numbers of that generator's earlier processes.
-  std::vector<std::uint32_t> key_numbers;  // The names of its keys. Empty if they count from 0.
+  std::vector<std::uint32_t> key_numbers;  // The names of its keys. Empty if they count from `first_key_number`.
+  std::uint32_t first_key_number = 0;      // The classes of a tenant have consecutive ranges.
 
   [[nodiscard]] std::uint32_t get_key_number(std::uint32_t key_index) const {
-    return key_index < key_numbers.size() ? key_numbers[key_index] : key_index;
+    return key_index < key_numbers.size() ? key_numbers[key_index] : first_key_number + key_index;
   }
 };
 

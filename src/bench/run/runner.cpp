@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "bench/history/class_records.h"
 #include "bench/run/cluster_monitor.h"
 #include "bench/run/fault_injector.h"
 #include "bench/run/tenant_roster.h"
@@ -242,27 +243,30 @@ class Runner {
 
   history::RunRecord take_record() {
     std::vector<history::Refusal> refusals = roster_.get_refusals();
-    return {.metadata = {.scenario = scenario_.name,
-                         .seed = scenario_.seed,
-                         .size_scale = scenario_.size_scale,
-                         .cold_size_scale = scenario_.cold_size_scale,
-                         .cold_sample_fraction = roster_.get_cold_sample_fraction(),
-                         .uses_s3 = scenario_.protocol == scenario::Protocol::kS3,
-                         .signs_payloads = scenario_.signs_payloads},
-            .duration = scenario_.duration,
-            .node_count = scenario_.node_count,
-            .disks_per_node = scenario_.disks_per_node,
-            .gateway_count = scenario_.gateway_count,
-            .disk_profile = scenario_.disk_profile,
-            .device_profile = scenario_.device ? std::optional(scenario_.device->speed) : std::nullopt,
-            .out_timeout = get_out_timeout(),
-            .tenants = std::move(roster_).take_record(),
-            .faults = injector_->get_record(),
-            .refusals = std::move(refusals),
-            .clients = clients_->take_record(),
-            .samples = std::move(*monitor_).take_samples(),
-            .cpu_time = cpu_time_,
-            .waited_for_repair = waited_for_repair_};
+    history::RunRecord record{
+        .metadata = {.scenario = scenario_.name,
+                     .seed = scenario_.seed,
+                     .size_scale = scenario_.size_scale,
+                     .cold_size_scale = scenario_.cold_size_scale,
+                     .cold_sample_fraction = roster_.get_cold_sample_fraction(),
+                     .uses_s3 = scenario_.protocol == scenario::Protocol::kS3,
+                     .signs_payloads = scenario_.signs_payloads},
+        .duration = scenario_.duration,
+        .node_count = scenario_.node_count,
+        .disks_per_node = scenario_.disks_per_node,
+        .gateway_count = scenario_.gateway_count,
+        .disk_profile = scenario_.disk_profile,
+        .device_profile = scenario_.device ? std::optional(scenario_.device->speed) : std::nullopt,
+        .out_timeout = get_out_timeout(),
+        .tenants = std::move(roster_).take_record(),
+        .faults = injector_->get_record(),
+        .refusals = std::move(refusals),
+        .clients = clients_->take_record(),
+        .samples = std::move(*monitor_).take_samples(),
+        .cpu_time = cpu_time_,
+        .waited_for_repair = waited_for_repair_};
+    history::merge_classes(record);
+    return record;
   }
 
   const scenario::Scenario& scenario_;

@@ -52,6 +52,43 @@ void TenantRoster::assign_clients() {
     *client -= negated_rate;
     assignments_[index].client = client - client_rates.begin();
   }
+  for (std::size_t index = 0; index < plans_.size(); ++index)
+    assignments_[index].client = assignments_[find_owner(index)].client;
+}
+
+std::size_t TenantRoster::find_owner(std::size_t index) const {
+  const auto find_first = [&](std::uint32_t group) {
+    return std::ranges::lower_bound(plans_, group, {}, &scenario::TenantPlan::group_index) - plans_.begin();
+  };
+  const std::uint32_t group = plans_[index].group_index;
+  if (group == scenario_.groups.size()) return index;
+  return index - find_first(group) + find_first(scenario_.groups[group].owner_index.value_or(group));
+}
+
+// Yields the tenant of each plan. That of a class's plan has just got the class's key.
+Task<Result<std::vector<Tenant>>> TenantRoster::add_tenants() {
+  std::vector<TenantChange> changes;
+  std::vector<std::size_t> result_indexes;
+  for (std::size_t index = 0; index < plans_.size(); ++index) {
+    const scenario::TenantPlan& owner = plans_[find_owner(index)];
+    if (&owner == &plans_[index]) {
+      const TenantPolicy policy = owner.derive_policy(group_policies_[owner.group_index]);
+      changes.push_back(TenantChange::for_policy(TenantAction::kAdd, owner.name, policy));
+      append_class_changes(owner.name, {}, policy.classes, changes);
+    } else {
+      changes.push_back({.action = TenantAction::kAddKey,
+                         .name = owner.name,
+                         .key_scope = {.class_name = scenario_.groups[plans_[index].group_index].class_name},
+                         .key_nonce = index});
+    }
+    result_indexes.push_back(changes.size() - 1);
+  }
+  Result<std::vector<Tenant>> results = co_await admin_.change_tenants(std::move(changes), kChangeOptions);
+  if (!results.ok()) co_return results;
+  std::vector<Tenant> tenants;
+  tenants.reserve(plans_.size());
+  for (const std::size_t index : result_indexes) tenants.push_back(std::move(results->at(index)));
+  co_return tenants;
 }
 
 std::vector<TenantChange> TenantRoster::make_changes(TenantAction action, std::uint32_t group_index,
@@ -65,18 +102,17 @@ std::vector<TenantChange> TenantRoster::make_changes(TenantAction action, std::u
 }
 
 Task<Status> TenantRoster::create_tenants(const ClusterMap& map) {
-  std::vector<TenantChange> additions;
-  additions.reserve(plans_.size());
-  for (const scenario::TenantPlan& plan : plans_) {
-    additions.push_back(
-        TenantChange::for_policy(TenantAction::kAdd, plan.name, plan.derive_policy(group_policies_[plan.group_index])));
-  }
-  if (additions.empty()) co_return absl::OkStatus();
-  const Result<std::vector<Tenant>> tenants = co_await admin_.change_tenants(std::move(additions), kChangeOptions);
+  if (plans_.empty()) co_return absl::OkStatus();
+  const Result<std::vector<Tenant>> tenants = co_await add_tenants();
+  std::vector<std::uint32_t> key_counts(plans_.size());
   if (!tenants.ok()) co_return make_refusal(tenants.status());
   for (std::uint32_t index = 0; index < plans_.size(); ++index) {
     const Tenant& tenant = (*tenants)[index];
-    assignments_[index].credentials = {.access_key = tenant.access_key, .secret_key = tenant.secret_key};
+    const std::size_t owner = find_owner(index);
+    const std::string access_key = owner == index ? tenant.access_key : make_access_key(tenant.id, index);
+    assignments_[index].credentials = {.access_key = access_key, .secret_key = tenant.get_key(access_key).secret_key};
+    assignments_[index].first_key_number =
+        std::exchange(key_counts[owner], key_counts[owner] + plans_[index].get_key_count());
     if (plans_[index].group_index == scenario_.groups.size() && is_cold_data_sampled(scenario_)) {
       ColdSample sample = choose_cold_sample(scenario_, map, tenant.id, plans_[index].get_key_count());
       assignments_[index].key_numbers = std::move(sample.key_numbers);
@@ -86,6 +122,7 @@ Task<Status> TenantRoster::create_tenants(const ClusterMap& map) {
   }
 
   for (std::uint32_t group = 0; group < scenario_.groups.size(); ++group) {
+    if (scenario_.groups[group].owner_index) continue;
     const std::vector<history::PolicyChange> policies = list_group_policies(scenario_, group);
     for (std::size_t index = 1; index < policies.size(); ++index) {
       const auto result = co_await admin_.change_tenants(

@@ -34,6 +34,10 @@ class TenantRoster {
   [[nodiscard]] history::TenantRecord make_record(std::uint32_t index, const Tenant& tenant,
                                                   const ClusterMap& map) const;
   void assign_clients();
+
+  // The index of the plan whose tenant has the class of the plan at `index`, or `index` for a tenant's own plan.
+  [[nodiscard]] std::size_t find_owner(std::size_t index) const;
+  Task<Result<std::vector<Tenant>>> add_tenants();
   Task<> apply_changes(TimePoint origin);
 
   const scenario::Scenario& scenario_;

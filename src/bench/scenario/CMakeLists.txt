@@ -1,1 +1,1 @@
-tierq_add_module(scenario tierq_config tierq_history)
+tierq_add_module(scenario tierq_config tierq_control tierq_history)

@@ -2,11 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include <cmath>
 
 #include "base/config/files.h"
 #include "bench/scenario/section_readers.h"
 #include "bench/scenario/workload.h"
+#include "control/client/tenant_change.h"
 
 namespace tierq::scenario {
 namespace {
@@ -25,7 +28,7 @@ constexpr ProcessRate kGatewayRate{.native_stripes = 6000, .s3_stripes = 5000, .
 constexpr ProcessRate kClientRate{.native_stripes = 20'000, .s3_stripes = 15'000, .s3_bytes = 2000e6};
 
 constexpr std::uint32_t kLargeClusterNodeCount = 60;
-constexpr std::uint64_t kMaxTenantCount = 100'000;
+constexpr std::uint64_t kMaxScenarioTenantCount = 100'000;
 constexpr std::uint64_t kMaxKeyCount = 100'000'000;
 constexpr std::size_t kMaxEventCount = 1000;
 
@@ -85,8 +88,8 @@ void read_tenant_groups(const std::vector<Field>& tables, Scenario& scenario) {
     tenant_count += group.count;
     key_count += group.key_count;
     reservation += group.policy.reservation;
-    if (tenant_count > kMaxTenantCount) {
-      table.get("count").reject(fmt::format("the groups have more than {} tenants in all", kMaxTenantCount));
+    if (tenant_count > kMaxScenarioTenantCount) {
+      table.get("count").reject(fmt::format("the groups have more than {} tenants in all", kMaxScenarioTenantCount));
       return;
     }
     if (key_count > kMaxKeyCount) {
@@ -140,6 +143,7 @@ void check_events(const std::vector<Field>& tables, Scenario scenario) {
       TenantPolicy& policy = scenario.groups[event.change.group_index].policy;
       event.change.apply_to(policy);
       check_limit(table, policy);
+      if (const std::optional<std::string> error = find_class_error(policy)) table.get("name").reject(*error);
     } else if (event.action == Action::kAddNodes) {
       scenario.node_count += count;
       if (scenario.node_count > kMaxNodeCount) {
@@ -168,7 +172,7 @@ void read_scenario(const Field& root, Scenario& scenario) {
   root.get("seed").read_integer(scenario.seed);
   read_cluster(root, scenario);
 
-  const std::vector<Field> group_tables = root.get("tenants").get_elements();
+  std::vector<Field> group_tables = root.get("tenants").get_elements();
   read_tenant_groups(group_tables, scenario);
   const std::vector<Field> event_tables = root.get("events").get_elements();
   if (event_tables.size() > kMaxEventCount) {
@@ -176,6 +180,18 @@ void read_scenario(const Field& root, Scenario& scenario) {
     return;
   }
   for (const Field& table : event_tables) scenario.events.push_back(read_event(table, scenario));
+
+  // No event can name a class's group, because those follow.
+  const std::size_t owner_count = scenario.groups.size();
+  for (std::uint32_t index = 0; index < owner_count; ++index) {
+    read_class_groups(group_tables[index], index, scenario);
+    std::ranges::copy(group_tables[index].get("classes").get_elements(), std::back_inserter(group_tables));
+  }
+  const std::uint64_t key_count =
+      std::transform_reduce(scenario.groups.begin(), scenario.groups.end(), std::uint64_t{0}, std::plus(),
+                            [](const TenantGroup& group) { return group.key_count; });
+  if (key_count > kMaxKeyCount)
+    group_tables.back().get("keys").reject(fmt::format("the groups have more than {} keys in all", kMaxKeyCount));
 
   choose_process_counts(root.get("cluster"), scenario);
   for (std::size_t index = 0; index < scenario.groups.size(); ++index) {

@@ -39,7 +39,13 @@ std::vector<Step> list_steps(const Scenario& scenario) {
   return steps;
 }
 
+TenantPolicy resolve_class_policy(const TenantPolicy& policy, const std::string& name) {
+  return policy.resolve_class(policy.list_classes().at(policy.find_class_index(name).value_or(0)));
+}
+
 std::vector<history::PolicyChange> list_group_policies(const Scenario& scenario, std::uint32_t group_index) {
+  const TenantGroup& group = scenario.groups[group_index];
+  group_index = group.owner_index.value_or(group_index);
   std::vector<history::PolicyChange> policies{{.policy = scenario.groups[group_index].policy}};
   for (const Step& step : list_steps(scenario)) {
     const Event& event = scenario.events[step.event_index];
@@ -48,6 +54,8 @@ std::vector<history::PolicyChange> list_group_policies(const Scenario& scenario,
     policies.push_back({.from = step.time, .policy = policies.back().policy});
     event.change.apply_to(policies.back().policy);
   }
+  if (!group.owner_index) return policies;
+  for (history::PolicyChange& change : policies) change.policy = resolve_class_policy(change.policy, group.class_name);
   return policies;
 }
 

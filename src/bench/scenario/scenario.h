@@ -47,6 +47,10 @@ struct TenantGroup {
   Duration timeout = 10s;
   RetryMode retry = RetryMode::kBackoff;
   std::uint32_t max_attempt_count = 10;
+
+  // Set if this is the load of one traffic class of that group's tenants. `policy` then has the class's rates.
+  std::optional<std::uint32_t> owner_index;
+  std::string class_name;
 };
 
 using history::Action;
@@ -115,7 +119,7 @@ struct Scenario {
   std::uint64_t size_scale = 1;
   std::optional<std::uint64_t> cold_size_scale;  // No value means a few real bytes in each cold object.
 
-  std::vector<TenantGroup> groups;
+  std::vector<TenantGroup> groups;  // Those with an owner come last.
   std::vector<Event> events;
 
   std::uint32_t threads_per_gateway = 1;  // This many consecutive gateways form one process, and share its faults.
@@ -138,6 +142,9 @@ struct Step {
 
 // The steps before the end of the run, by time. At equal times, undo steps come first and the rest is in file order.
 std::vector<Step> list_steps(const Scenario& scenario);
+
+// The rates of the class `name` of a tenant or group with `policy`.
+TenantPolicy resolve_class_policy(const TenantPolicy& policy, const std::string& name);
 
 // A group's policy at time zero and after each of its changes.
 std::vector<history::PolicyChange> list_group_policies(const Scenario& scenario, std::uint32_t group_index);

@@ -22,6 +22,9 @@ void check_limit(const config::Field& table, const TenantPolicy& policy);
 
 TenantGroup read_tenant_group(const config::Field& table, const Scenario& scenario);
 
+// Adds the classes of `table` to the policy of the group at `owner_index`, and appends a group for the load of each.
+void read_class_groups(const config::Field& table, std::uint32_t owner_index, Scenario& scenario);
+
 // Needs the groups of `scenario` too.
 Event read_event(const config::Field& table, const Scenario& scenario);
 

@@ -6,6 +6,7 @@
 #include "base/config/units.h"
 #include "bench/scenario/section_readers.h"
 #include "bench/scenario/workload.h"
+#include "control/client/tenant_change.h"
 #include "server/s3/s3_limits.h"
 
 namespace tierq::scenario {
@@ -104,7 +105,59 @@ void read_request_mix(const Field& table, const Scenario& scenario, TenantGroup&
   table.get("key_skew").read_number(group.key_skew, 0, kMaxSkew);
 }
 
+void read_load(const Field& table, const Scenario& scenario, TenantGroup& group) {
+  group.saturate = has_text(table.get("load"), "saturate");
+  if (!group.saturate) read_rate(table.get("load"), scenario, group.load);
+  read_schedule(table, scenario, group);
+  read_request_mix(table, scenario, group);
+  std::uint32_t gateway_count = 0;
+  if (!has_text(table.get("gateways"), "all") &&
+      table.get("gateways").read_integer(gateway_count, 1, kMaxProcessCount)) {
+    group.gateway_count = gateway_count;
+  }
+}
+
+std::optional<ClassRate> read_class_rate(const Field& field, const Scenario& scenario) {
+  if (std::string text; field.is_string() && field.read_string(text)) {
+    if (const Result<double> fraction = config::parse_percentage(text); fraction.ok())
+      return ClassRate{*fraction, true};
+  }
+  double units = 0;
+  return read_rate(field, scenario, units) ? std::optional(ClassRate{units}) : std::nullopt;
+}
+
 }  // namespace
+
+void read_class_groups(const Field& table, std::uint32_t owner_index, Scenario& scenario) {
+  for (const Field& entry : table.get("classes").get_elements()) {
+    TenantGroup& owner = scenario.groups[owner_index];
+    TrafficClass definition{.reservation = read_class_rate(entry.get("reservation"), scenario).value_or(ClassRate{})};
+    if (!has_text(entry.get("limit"), "none")) definition.limit = read_class_rate(entry.get("limit"), scenario);
+    entry.get("weight").read_number(definition.weight, 0.001, 1'000'000);
+    const Field name = entry.get("name").require();
+    if (name.read_string(definition.name) && owner.policy.find_class_index(definition.name))
+      name.reject("expected a name other than \"default\" and those of the group's other classes");
+    owner.policy.classes.push_back(definition);
+    if (const std::optional<std::string> error = find_class_error(owner.policy)) {
+      name.reject(*error);
+      return;
+    }
+    TenantGroup group{.name = fmt::format("{}/{}", owner.name, definition.name),
+                      .count = owner.count,
+                      .tenant_skew = owner.tenant_skew,
+                      .policy = owner.policy.resolve_class(definition),
+                      .gateway_switch_interval = owner.gateway_switch_interval,
+                      .timeout = owner.timeout,
+                      .retry = owner.retry,
+                      .max_attempt_count = owner.max_attempt_count,
+                      .owner_index = owner_index,
+                      .class_name = definition.name};
+    read_load(entry, scenario, group);
+    if (owner.list_fraction > 0 || group.list_fraction > 0)
+      (owner.list_fraction > 0 ? table : entry).get("list_fraction").reject("a group with classes cannot list");
+    scenario.groups.push_back(std::move(group));
+  }
+}
 
 bool read_rate(const Field& field, const Scenario& scenario, double& output) {
   double rate = 0;
@@ -161,15 +214,7 @@ TenantGroup read_tenant_group(const Field& table, const Scenario& scenario) {
   read_policy_change(table, scenario).apply_to(group.policy);
   check_limit(table, group.policy);
   table.get("burst").read_duration(group.policy.burst, Duration::zero(), 1h);
-  group.saturate = has_text(table.get("load"), "saturate");
-  if (!group.saturate) read_rate(table.get("load"), scenario, group.load);
-  read_schedule(table, scenario, group);
-  read_request_mix(table, scenario, group);
-  std::uint32_t gateway_count = 0;
-  if (!has_text(table.get("gateways"), "all") &&
-      table.get("gateways").read_integer(gateway_count, 1, kMaxProcessCount)) {
-    group.gateway_count = gateway_count;
-  }
+  read_load(table, scenario, group);
   table.get("gateway_switch_interval").read_duration(group.gateway_switch_interval, 1ms, kMaxDuration);
   table.get("timeout").read_duration(group.timeout, 1ms, 1h);
   table.get("retry").read_choice(

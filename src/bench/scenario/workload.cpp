@@ -77,6 +77,10 @@ TenantPolicy TenantPlan::derive_policy(const TenantPolicy& group_policy) const {
   TenantPolicy policy = group_policy;
   policy.reservation *= group_share;
   if (policy.limit) *policy.limit *= group_share;
+  for (TrafficClass& definition : policy.classes) {
+    if (!definition.reservation.is_fraction) definition.reservation.value *= group_share;
+    if (definition.limit && !definition.limit->is_fraction) definition.limit->value *= group_share;
+  }
   return policy;
 }
 

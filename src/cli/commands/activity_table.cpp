@@ -23,6 +23,10 @@ std::vector<Row> tabulate_classes(const Overview& overview) {
   return rows;
 }
 
+std::string format_mean_latency(const ClassAmounts& rates) {
+  return rates.completed_count > 0 ? format_latency(from_seconds(rates.latency_seconds / rates.completed_count)) : "-";
+}
+
 std::vector<Row> tabulate_tenants(const Overview& overview) {
   std::vector<Row> rows = {
       {"TENANT", "TIER", "UNITS/S", "RESERVED", "LIMIT", "OPS/S", "BUSY/S", "QUEUED", "LATENCY", "STORED", "THROTTLE"}};
@@ -34,6 +38,12 @@ std::vector<Row> tabulate_tenants(const Overview& overview) {
                     activity.operation_rate > 0 ? format_latency(activity.mean_latency) : "-",
                     storage ? format_byte_count(storage->byte_count) : "-",
                     cause == ThrottleCause::kNone ? "-" : std::string(monitoring::get_cause_name(cause))});
+    for (const ClassOverview& entry : list_class_overviews(policy, activity, totals)) {
+      rows.push_back({"  " + entry.name, "", format_rate(entry.rates.service), format_rate(entry.policy.reservation),
+                      entry.policy.limit ? format_rate(*entry.policy.limit) : "-",
+                      format_rate(entry.rates.completed_count), format_rate(entry.rates.busy_count),
+                      fmt::format("{:.0f}", entry.rates.queued_count), format_mean_latency(entry.rates)});
+    }
   }
   return rows;
 }
@@ -70,6 +80,13 @@ std::vector<Row> tabulate_activity(const TenantOverview& tenant) {
   if (activity.operation_rate > 0) {
     rows.push_back({"latency", fmt::format("{} mean, {} max", format_latency(activity.mean_latency),
                                            format_latency(activity.max_latency))});
+  }
+  for (const ClassOverview& entry : list_class_overviews(tenant.policy, activity, tenant.totals)) {
+    rows.push_back({"class " + entry.name,
+                    fmt::format("{} units/s, {:.0f} queued, mean latency {}; reservation {}, weight {:.8g}, limit {}",
+                                format_rate(entry.rates.service), entry.rates.queued_count,
+                                format_mean_latency(entry.rates), format_rate(entry.policy.reservation),
+                                entry.policy.weight, entry.policy.limit ? format_rate(*entry.policy.limit) : "none")});
   }
   if (tenant.storage) {
     rows.push_back({"stored", fmt::format("{} in {} objects", format_byte_count(tenant.storage->byte_count),

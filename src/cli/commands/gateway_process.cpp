@@ -20,6 +20,7 @@
 #include "runtime/completion.h"
 #include "scheduling/registry/policies.h"
 #include "server/gateway/gateway.h"
+#include "server/monitoring/leader_reporter.h"
 #include "server/monitoring/mailbox.h"
 #include "server/s3/s3_server.h"
 
@@ -61,7 +62,7 @@ struct GatewayLoop {
   }
 
   Status start_s3_server(const S3Config& config) {
-    auto started = S3Server::start(config, runtime, *gateway);
+    auto started = S3Server::start(config, runtime, *gateway, &reporter.emplace(*gateway));
     if (started.ok()) s3_server = std::move(*started);
     return started.status();
   }
@@ -79,6 +80,7 @@ struct GatewayLoop {
   monitoring::Mailbox mailbox;
   std::unique_ptr<const Policy> policy;
   std::unique_ptr<Gateway> gateway;
+  std::optional<monitoring::LeaderReporter> reporter;
   std::unique_ptr<S3Server> s3_server;
   bool is_draining = false;
 };

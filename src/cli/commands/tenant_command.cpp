@@ -6,6 +6,7 @@
 #include "cli/commands/activity_table.h"
 #include "cli/commands/admin_command.h"
 #include "cli/commands/tenant_apply.h"
+#include "cli/commands/tenant_class_command.h"
 #include "cli/commands/tenant_key_command.h"
 #include "cli/commands/tenant_output.h"
 #include "cli/commands/tenant_report.h"
@@ -186,6 +187,7 @@ void add_tenant_commands(CLI::App& program) {
   add_apply_command(group, options);
   add_report_command(group);
   add_key_commands(group);
+  add_class_commands(group);
   add_named_command("rotate-keys", "Revoke the primary key and print a new one",
                     bind_change(TenantAction::kRotateKeys));
   add_named_command("remove", "Remove a tenant that has no objects", bind_change(TenantAction::kRemove))

@@ -8,6 +8,7 @@
 #include "base/config/units.h"
 #include "cli/commands/admin_command.h"
 #include "cli/commands/output.h"
+#include "server/monitoring/service_view.h"
 
 namespace tierq::cli {
 namespace {
@@ -53,10 +54,7 @@ Json describe_key(const AddedKey& key, bool with_secret) {
   result["read_only"] = scope.is_read_only;
   result["bucket"] = describe_text(scope.bucket);
   result["prefix"] = describe_text(scope.prefix);
-  result["expires"] = scope.expiry_time
-                          ? Json(absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixNanos(scope.expiry_time->count()),
-                                                  absl::UTCTimeZone()))
-                          : Json();
+  result["expires"] = scope.expiry_time ? Json(monitoring::format_time(*scope.expiry_time)) : Json();
   return result;
 }
 
@@ -120,13 +118,7 @@ Task<Status> remove_key(AdminClient& admin, bool json, KeyOptions options) {
 void add_key_commands(CLI::App& tenant_group) {
   CLI::App& group = *tenant_group.add_subcommand("key", "Manage a tenant's additional keys")->require_subcommand(1);
   const auto options = std::make_shared<KeyOptions>();
-  const auto add_command = [&](const char* name, const char* description, auto run) -> CLI::App& {
-    CLI::App& command = *group.add_subcommand(name, description);
-    command.add_option("TENANT", options->tenant, "The tenant's name")->required();
-    set_admin_action(command, [options, run](AdminClient& admin, bool json) { return run(admin, json, *options); });
-    return command;
-  };
-  CLI::App& add = add_command("add", "Add a key and print it", add_key);
+  CLI::App& add = add_tenant_subcommand(group, "add", "Add a key and print it", options, add_key);
   add.add_option("--class", options->scope.class_name, "The traffic class of its requests")->type_name("CLASS");
   add.add_flag("--read-only", options->scope.is_read_only, "Allow only reads and listings");
   add.add_option("--bucket", options->bucket, "Allow only this bucket")->type_name("BUCKET");
@@ -134,9 +126,9 @@ void add_key_commands(CLI::App& tenant_group) {
       ->type_name("PREFIX");
   add.add_option("--expires", options->expiry, "When it stops working, such as 12h or 2030-01-31T00:00:00Z")
       ->type_name("DURATION|TIME");
-  add_command("list", "List the keys", list_keys)
+  add_tenant_subcommand(group, "list", "List the keys", options, list_keys)
       .add_flag("--show-secret", options->show_secret, "Include the secret keys");
-  add_command("remove", "Revoke an added key and its presigned URLs", remove_key)
+  add_tenant_subcommand(group, "remove", "Revoke an added key and its presigned URLs", options, remove_key)
       .add_option("ACCESS_KEY", options->access_key, "As `key list` prints it")
       ->required();
 }

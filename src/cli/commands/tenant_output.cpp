@@ -4,6 +4,7 @@
 
 #include "base/config/units.h"
 #include "cli/config/policy_values.h"
+#include "server/monitoring/overview_view.h"
 
 namespace tierq::cli {
 
@@ -20,6 +21,9 @@ Json describe_tenant(const Tenant& tenant, const TenantTerms& terms, bool with_s
   if (with_secret) result["secret_key"] = tenant.secret_key;
   result["reservation_entered"] = terms.reservation_text.empty() ? Json() : Json(terms.reservation_text);
   result["limit_entered"] = terms.limit_text.empty() ? Json() : Json(terms.limit_text);
+  result["classes"] = Json::array();
+  for (const TrafficClass& definition : policy.classes)
+    result["classes"].push_back(monitoring::describe_rates(definition.name, policy.resolve_class(definition)));
   return result;
 }
 
@@ -49,6 +53,7 @@ void print_dry_run_notice(ClusterStatus cluster, double reservation_increase) {
 
 std::string format_cell(const Json& value) {
   if (value.is_number()) return fmt::format("{:.8g}", value.get<double>());
+  if (value.is_array()) return value.dump();
   return value.is_null() ? "none" : value.get<std::string>();
 }
 

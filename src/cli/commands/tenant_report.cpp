@@ -7,6 +7,7 @@
 #include "cli/commands/activity_table.h"
 #include "cli/commands/admin_command.h"
 #include "control/placement/price.h"
+#include "server/monitoring/service_view.h"
 
 namespace tierq::cli {
 namespace {
@@ -18,7 +19,7 @@ struct ReportOptions {
   bool csv = false;
 };
 
-constexpr std::array<std::pair<const char*, double>, 3> kQuantiles = {{{"p50", 0.5}, {"p99", 0.99}, {"p999", 0.999}}};
+using monitoring::format_time;
 
 Result<Duration> parse_time(std::string_view flag, const std::string& text, Duration now) {
   if (const Result<Duration> age = config::parse_duration(text); age.ok()) return std::max(now - *age, Duration{});
@@ -32,57 +33,13 @@ Result<Duration> parse_time(std::string_view flag, const std::string& text, Dura
       fmt::format("{} {}: expected an age (24h), or a date or time in UTC (2027-01-31, 2027-01-31T12:00)", flag, text));
 }
 
-std::string format_time(Duration time) {
-  return absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixNanos(time.count()), absl::UTCTimeZone());
-}
-
-Json describe_range(TimeRange range) { return {{"from", format_time(range.begin)}, {"to", format_time(range.end)}}; }
-
-Json describe_window(const std::optional<ServiceWindow>& window) {
-  if (!window) return nullptr;
-  Json result = describe_range(window->range);
-  result.update({{"served_units", window->service}, {"bound_units", window->bound}, {"ratio", window->get_ratio()}});
-  return result;
-}
-
-Json describe_service(TimeRange range, Duration covered_time, const TenantService& service,
-                      const DiskProfile& profile) {
-  Json result = describe_range(range);
-  result.update({{"covered_seconds", to_seconds(covered_time)},
-                 {"demand_units", to_io_units(profile, service.demand)},
-                 {"served_units", to_io_units(profile, service.service)},
-                 {"operations", service.latencies.get_count()},
-                 {"busy_replies", service.busy_count}});
-  for (const auto& [name, quantile] : kQuantiles) {
-    const std::optional<Duration> latency = service.latencies.estimate_quantile(quantile);
-    result[fmt::format("{}_seconds", name)] = latency ? Json(to_seconds(*latency)) : Json();
-  }
-  result["reservation_window"] = describe_window(service.reservation_window);
-  result["limit_window"] = describe_window(service.limit_window);
-  return result;
-}
-
-Duration sum_lengths(const std::vector<TimeRange>& ranges) {
-  Duration total{};
-  for (const TimeRange range : ranges) total += range.end - range.begin;
-  return total;
-}
-
-Json describe_periods(const ServiceHistory& history) {
-  Json periods = Json::array();
-  for (const auto& [range, covered_ranges, service] : history.periods) {
-    periods.push_back(describe_service(range, sum_lengths(covered_ranges), service, history.disk_profile));
-  }
-  return periods;
-}
-
 // A window is given by its ratio. No cell needs quotes.
 void print_csv(const ServiceHistory& history) {
-  const Json columns = describe_service({}, {}, {}, {});
+  const Json columns = monitoring::describe_service({}, {}, {}, {});
   Row header;
   for (const auto& column : columns.items()) header.push_back(column.key());
   fmt::print("{}\n", fmt::join(header, ","));
-  for (const Json& period : describe_periods(history)) {
+  for (const Json& period : monitoring::describe_periods(history)) {
     Row cells;
     for (const Json& field : period) {
       const Json& value = field.is_object() ? field["ratio"] : field;
@@ -98,10 +55,12 @@ std::string format_window(const std::optional<ServiceWindow>& window, std::strin
                      bound_name, format_time(window->range.begin), format_time(window->range.end));
 }
 
-void print_summary(const ServiceHistory& history, const TenantService& total, const std::vector<TimeRange>& gaps) {
+void print_summary(const ServiceHistory& history) {
+  const TenantService total = monitoring::sum_service(history);
+  const std::vector<TimeRange> gaps = find_gaps(history);
   std::vector<std::string> latencies;
-  latencies.reserve(kQuantiles.size());
-  for (const auto& [name, quantile] : kQuantiles) {
+  latencies.reserve(monitoring::kQuantiles.size());
+  for (const auto& [name, quantile] : monitoring::kQuantiles) {
     latencies.push_back(fmt::format("{} {}", name, format_latency(total.latencies.estimate_quantile(quantile))));
   }
   std::vector<Row> rows = {
@@ -113,7 +72,7 @@ void print_summary(const ServiceHistory& history, const TenantService& total, co
       {"latency", fmt::format("{}", fmt::join(latencies, ", "))},
       {"reservation", format_window(total.reservation_window, "owed")},
       {"limit", format_window(total.limit_window, "allowed")},
-      {"gaps", gaps.empty() ? "none" : fmt::format("{:.0f} s in all", to_seconds(sum_lengths(gaps)))}};
+      {"gaps", gaps.empty() ? "none" : fmt::format("{:.0f} s in all", to_seconds(monitoring::sum_lengths(gaps)))}};
   for (const TimeRange gap : gaps) {
     rows.push_back({"", fmt::format("{} to {}", format_time(gap.begin), format_time(gap.end))});
   }
@@ -127,18 +86,10 @@ Task<Status> report_service(AdminClient& admin, bool json, ReportOptions options
   if (!begin.ok() || !end.ok()) co_return begin.ok() ? end.status() : begin.status();
   const Result<ServiceHistory> history = co_await admin.get_service_history(options.name, {*begin, *end});
   if (!history.ok()) co_return history.status();
-  TenantService total;
-  for (const ServicePeriod& period : history->periods) total.add_service(period.service);
-  const std::vector<TimeRange> gaps = find_gaps(*history);
   if (json) {
-    const Duration covered_time = history->range.end - history->range.begin - sum_lengths(gaps);
-    Json result = {{"name", options.name}};
-    result.update(describe_service(history->range, covered_time, total, history->disk_profile));
-    std::ranges::transform(gaps, std::back_inserter(result["gaps"] = Json::array()), describe_range);
-    result["periods"] = describe_periods(*history);
-    print_json(result);
+    print_json(monitoring::describe_service_history(options.name, *history));
   } else {
-    options.csv ? print_csv(*history) : print_summary(*history, total, gaps);
+    options.csv ? print_csv(*history) : print_summary(*history);
   }
   co_return absl::OkStatus();
 }

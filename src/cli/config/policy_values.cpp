@@ -81,4 +81,15 @@ Result<std::optional<double>> parse_limit(std::string_view text, const ClusterSt
   return parse_rate(text, cluster);
 }
 
+Result<ClassRate> parse_class_rate(std::string_view text, const ClusterStatus& cluster) {
+  if (const Result<double> fraction = parse_percentage(text); fraction.ok()) return ClassRate{*fraction, true};
+  const Result<double> units = parse_rate(text, cluster);
+  return units.ok() ? Result<ClassRate>(ClassRate{*units}) : units.status();
+}
+
+Result<std::optional<ClassRate>> parse_class_limit(std::string_view text, const ClusterStatus& cluster) {
+  if (is_none(text)) return std::nullopt;
+  return parse_class_rate(text, cluster);
+}
+
 }  // namespace tierq::config

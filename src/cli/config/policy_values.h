@@ -6,6 +6,7 @@
 
 #include "base/result.h"
 #include "control/client/cluster_status.h"
+#include "control/placement/tenant.h"
 
 // The values of a tenant's policy as operators write them, in flags and in files. An error states what was expected;
 // the caller adds the source and the value.
@@ -29,5 +30,9 @@ Result<std::optional<std::uint64_t>> parse_quota(std::string_view text);
 
 // A rate, or no value for "none".
 Result<std::optional<double>> parse_limit(std::string_view text, const ClusterStatus& cluster);
+
+// The same two for a traffic class, whose percentage is of its tenant's rate.
+Result<ClassRate> parse_class_rate(std::string_view text, const ClusterStatus& cluster);
+Result<std::optional<ClassRate>> parse_class_limit(std::string_view text, const ClusterStatus& cluster);
 
 }  // namespace tierq::config

@@ -34,6 +34,39 @@ TenantDefinition read_definition(const Field& table, TenantDefinition tenant, co
   return tenant;
 }
 
+TrafficClass read_class(const Field& table, const ClusterStatus& cluster) {
+  TrafficClass definition;
+  table.get("name").require().read_string(definition.name);
+  table.get("weight").read_number(definition.weight);
+  const auto read_rate = [&](const Field& field, auto& rate, auto parse) {
+    if (field.is_string()) {
+      field.read_parsed(rate, [&](std::string_view text) { return parse(text, cluster); });
+    } else if (double units = 0; read_plain_rate(field, units)) {
+      rate = ClassRate{units};
+    }
+  };
+  read_rate(table.get("reservation"), definition.reservation, parse_class_rate);
+  read_rate(table.get("limit"), definition.limit, parse_class_limit);
+  return definition;
+}
+
+// The classes that the tenant has keep their order, which is their index.
+std::vector<TrafficClass> read_classes(const Field& table, const ClusterStatus& cluster,
+                                       const std::vector<TrafficClass>& stored) {
+  std::vector<TrafficClass> classes;
+  for (const Field& entry : table.get("class").get_elements()) {
+    TrafficClass definition = read_class(entry, cluster);
+    if (std::ranges::count(classes, definition.name, &TrafficClass::name) > 0)
+      entry.get("name").reject("another class of the tenant has this name");
+    classes.push_back(std::move(definition));
+    if (classes.size() > kMaxClassCount) break;
+  }
+  std::ranges::sort(classes, {}, [&](const TrafficClass& entry) {
+    return std::pair(std::ranges::find(stored, entry.name, &TrafficClass::name) - stored.begin(), entry.name);
+  });
+  return classes;
+}
+
 // A rate whose text is unchanged keeps its stored value, within what the text means now and at the full capacity.
 void retain_rates(TenantDefinition& tenant, const ClusterStatus& cluster, const TenantFileBaseline& baseline) {
   const auto entry = baseline.tenants.find(tenant.name);
@@ -70,6 +103,10 @@ Result<std::vector<TenantDefinition>> parse_tenant_file(std::string_view text, c
       }
       retain_rates(tenant, cluster, baseline);
       if (const std::optional<std::string> error = find_policy_error(tenant.policy)) name.reject(*error);
+      const auto stored = baseline.tenants.find(tenant.name);
+      tenant.policy.classes =
+          read_classes(table, cluster, (stored == baseline.tenants.end() ? defaults : stored->second).policy.classes);
+      if (const std::optional<std::string> error = find_class_error(tenant.policy)) name.reject(*error);
     }
   });
   if (!status.ok()) return status;

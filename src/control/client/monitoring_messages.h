@@ -60,6 +60,18 @@ struct GetServiceHistory {
 
   std::string tenant_name;
   TimeRange range;
+  TenantId tenant = 0;  // If not 0, it replaces `tenant_name`, which a later tenant may have.
+};
+
+// Sent by a gateway for a tenant. Unlike `GetOverview`, it takes constant time.
+struct GetTenantOverview {
+  static constexpr MessageType kType = MessageType::kGetTenantOverview;
+  struct Reply {
+    TenantOverview tenant;
+    Duration window{};
+  };
+
+  TenantId tenant = 0;
 };
 
 struct GetOverview {

@@ -10,7 +10,7 @@ namespace tierq {
 // Fractions of the live disks' time, indexed by `IoClass`.
 using DiskFractions = std::array<double, qos::kIoClassCount>;
 
-// In order of severity.
+// In order of severity, except the last.
 enum class ThrottleCause : std::uint8_t {
   kNone,
   kSpareCapacity,  // The tenant is beyond its reservation, and competes by weight for congested disks.
@@ -20,7 +20,19 @@ enum class ThrottleCause : std::uint8_t {
   kLimit,             // It waits for limit tokens.
   kShed,              // The cluster is degraded and sheds this traffic.
   kBelowReservation,  // It is backlogged below its reservation, although its tier is not shed.
-  kMaxValue = kBelowReservation,
+  kClassLimit,        // One of its traffic classes is at its own limit.
+  kMaxValue = kClassLimit,
+};
+
+// A traffic class's part of `TenantTotals`, or of one second of `TenantActivity`.
+struct ClassAmounts {
+  double service = 0;
+  double completed_count = 0;
+  double busy_count = 0;
+  double latency_seconds = 0;
+  double queued_count = 0;  // Only in an activity.
+
+  void add_scaled(const ClassAmounts& other, double factor);
 };
 
 // Since the election of the leader.
@@ -29,6 +41,7 @@ struct TenantTotals {
   std::uint64_t completed_count = 0;
   std::uint64_t busy_count = 0;
   double latency_seconds = 0;
+  std::vector<ClassAmounts> classes;  // As `TenantUsage::classes`.
 };
 
 struct TenantActivity {
@@ -49,6 +62,8 @@ struct TenantActivity {
   std::array<double, kResourceNames.size()> shortage_fractions{};
 
   double unserved_rate = 0;  // In I/O units per second: what was refused, failed or was abandoned.
+
+  std::vector<ClassAmounts> classes;  // As `TenantUsage::classes`.
 };
 
 struct TenantOverview {
@@ -60,6 +75,17 @@ struct TenantOverview {
   std::optional<StorageUsage> storage;
   std::optional<std::uint64_t> quota_bytes;
 };
+
+struct ClassOverview {
+  std::string name;
+  TenantPolicy policy;  // As `TenantPolicy::resolve_class`.
+  ClassAmounts rates;
+  ClassAmounts totals;
+};
+
+// The default class comes first. Returns none for a tenant that defines none.
+std::vector<ClassOverview> list_class_overviews(const TenantPolicy& policy, const TenantActivity& activity,
+                                                const TenantTotals& totals);
 
 // No values without operations.
 struct LatencyQuantiles {

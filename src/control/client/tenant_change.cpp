@@ -32,6 +32,17 @@ Status validate_name(std::string_view kind, std::string_view name, std::size_t m
 
 }  // namespace
 
+void append_class_changes(const std::string& name, const std::vector<TrafficClass>& previous,
+                          const std::vector<TrafficClass>& classes, std::vector<TenantChange>& changes) {
+  for (const TrafficClass& definition : previous) {
+    if (std::ranges::count(classes, definition.name, &TrafficClass::name) == 0)
+      changes.push_back({.action = TenantAction::kRemoveClass, .name = name, .traffic_class = {definition.name}});
+  }
+  for (const TrafficClass& definition : classes)
+    changes.push_back(
+        {.action = TenantAction::kSetClass, .name = name, .traffic_class = ClassChange::for_class(definition)});
+}
+
 Status validate_tenant_name(std::string_view name) { return validate_name("tenant", name, kMaxTenantNameLength); }
 
 // The comparisons are false for NaN.

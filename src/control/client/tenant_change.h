@@ -84,6 +84,10 @@ struct TenantChangeOptions {
   bool allow_overcommit = false;  // Accepts reservations above `kMaxReservedFraction` of the capacity.
 };
 
+// Appends the changes that give the tenant `name` exactly `classes` instead of `previous`.
+void append_class_changes(const std::string& name, const std::vector<TrafficClass>& previous,
+                          const std::vector<TrafficClass>& classes, std::vector<TenantChange>& changes);
+
 Status validate_tenant_name(std::string_view name);
 
 // Returns the reason why `policy` is invalid, if any.

@@ -5,6 +5,7 @@
 
 #include "control/metering/latency_histogram.h"
 #include "scheduling/resources/resource.h"
+#include "tierq/qos/class_index.h"
 #include "tierq/qos/request.h"
 
 // What a gateway measures. A request is one message of a client; an operation is one stripe, or one access to version
@@ -34,6 +35,15 @@ struct LatencyCount {
   std::uint32_t count = 0;
 };
 
+// A traffic class's part of `TenantUsage`.
+struct ClassUsage {
+  std::uint32_t completed_count = 0;
+  std::uint32_t busy_count = 0;
+  std::uint32_t queued_count = 0;
+  Cost service{};
+  Duration latency_sum{};
+};
+
 struct TenantUsage {
   TenantId tenant = 0;
   std::uint32_t completed_count = 0;
@@ -48,6 +58,7 @@ struct TenantUsage {
   std::uint32_t unpriced_busy_count = 0;  // The part of `busy_count` that `unserved_cost` lacks.
   std::vector<LatencyCount> latency_counts;
   std::array<Duration, kResourceNames.size()> shortage_times{};  // During which it lacked each `Resource`.
+  std::vector<ClassUsage> classes;  // From `ClassIndex` 1 on. The rest is the default class's.
 };
 
 // Requests need not wait for this many slow nodes.

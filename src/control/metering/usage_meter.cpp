@@ -12,9 +12,16 @@ void GatewayUsage::add_usage(const GatewayUsage& other) {
   }
 }
 
+ClassUsage* UsageMeter::TenantMeter::find_class(qos::ClassIndex index) {
+  if (index == 0) return nullptr;
+  if (usage.classes.size() < index) usage.classes.resize(index);
+  return &usage.classes[index - 1];
+}
+
 UsageMeter::Probe::Probe(UsageMeter& meter, const OperationLabels& labels)
     : meter_(&meter), tenant_(&meter.get_tenant_meter(labels.tenant)), labels_(labels), is_queued_(true) {
   ++tenant_->probe_count;
+  if (ClassUsage* part = tenant_->find_class(labels.traffic_class)) ++part->queued_count;
   if (tenant_->usage.queued_count++ == 0) tenant_->backlog_stopwatch.set_running(true, meter.runtime_.now());
 }
 
@@ -34,7 +41,9 @@ UsageMeter::Probe::~Probe() {
 }
 
 void UsageMeter::Probe::leave_queue() {
-  if (!std::exchange(is_queued_, false) || --tenant_->usage.queued_count > 0) return;
+  if (!std::exchange(is_queued_, false)) return;
+  if (ClassUsage* part = tenant_->find_class(labels_.traffic_class)) --part->queued_count;
+  if (--tenant_->usage.queued_count > 0) return;
   const TimePoint now = meter_->runtime_.now();
   tenant_->backlog_stopwatch.set_running(false, now);
   tenant_->limit_stopwatch.set_running(false, now);
@@ -42,7 +51,9 @@ void UsageMeter::Probe::leave_queue() {
 
 void UsageMeter::Probe::record_admission(const Status& status) {
   leave_queue();
-  if (is_busy(status)) ++tenant_->usage.busy_count;
+  if (!is_busy(status)) return;
+  ++tenant_->usage.busy_count;
+  if (ClassUsage* part = tenant_->find_class(labels_.traffic_class)) ++part->busy_count;
 }
 
 void UsageMeter::Probe::record_completion() {
@@ -54,15 +65,21 @@ void UsageMeter::Probe::record_completion() {
   ++tenant_->latency_counts[LatencyHistogram::find_bucket(latency)];
   usage.latency_sum += latency;
   usage.max_latency = std::max(usage.max_latency, latency);
+  if (ClassUsage* part = tenant_->find_class(labels_.traffic_class)) {
+    ++part->completed_count;
+    part->service += labels_.price;
+    part->latency_sum += latency;
+  }
   const auto tier = static_cast<std::size_t>(labels_.tier);
   meter_->period_.service[tier] += std::exchange(labels_.price, {});
   meter_->period_.latencies[tier][static_cast<std::size_t>(labels_.kind)].record_latency(latency);
 }
 
-void UsageMeter::record_refusal(TenantId tenant) {
-  TenantUsage& usage = get_tenant_meter(tenant).usage;
-  ++usage.busy_count;
-  ++usage.unpriced_busy_count;
+void UsageMeter::record_refusal(TenantId tenant, qos::ClassIndex traffic_class) {
+  TenantMeter& meter = get_tenant_meter(tenant);
+  ++meter.usage.busy_count;
+  ++meter.usage.unpriced_busy_count;
+  if (ClassUsage* part = meter.find_class(traffic_class)) ++part->busy_count;
 }
 
 UsageMeter::TenantMeter& UsageMeter::get_tenant_meter(TenantId tenant) {
@@ -78,6 +95,7 @@ UsageReport UsageMeter::take_report() {
   for (std::unique_ptr<TenantMeter>& meter : tenants_) {
     TenantUsage usage = meter->usage;
     meter->usage = {.tenant = usage.tenant, .queued_count = usage.queued_count};
+    for (const ClassUsage& part : usage.classes) meter->usage.classes.push_back({.queued_count = part.queued_count});
     usage.backlog_time = meter->backlog_stopwatch.take_total(now);
     usage.limit_time = meter->limit_stopwatch.take_total(now);
     for (std::uint8_t index = 0; index < LatencyHistogram::kBucketCount; ++index) {

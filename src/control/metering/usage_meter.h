@@ -41,6 +41,7 @@ class UsageMeter {
     OperationKind kind = OperationKind::kMetadata;
     Cost price{};
     TimePoint start_time;
+    qos::ClassIndex traffic_class = 0;
   };
 
   // Measures one operation, which counts as queued until `record_admission`. Must not outlive its meter. A
@@ -73,7 +74,7 @@ class UsageMeter {
   explicit UsageMeter(Runtime& runtime) : runtime_(runtime), period_start_(runtime.now()) {}
 
   // For a busy reply to a request that has no probe yet.
-  void record_refusal(TenantId tenant);
+  void record_refusal(TenantId tenant, qos::ClassIndex traffic_class = 0);
   void record_shortage(TenantId tenant, Resource resource, Duration duration) {
     get_tenant_meter(tenant).usage.shortage_times[static_cast<std::size_t>(resource)] += duration;
   }
@@ -92,6 +93,9 @@ class UsageMeter {
     Stopwatch limit_stopwatch;
     std::uint32_t probe_count = 0;
     std::array<std::uint32_t, LatencyHistogram::kBucketCount> latency_counts{};
+
+    // Returns null for the default class.
+    ClassUsage* find_class(qos::ClassIndex index);
   };
 
   TenantMeter& get_tenant_meter(TenantId tenant);

@@ -117,6 +117,9 @@ enum class MessageType : std::uint8_t {
   kListVolumes = 212,
   kChangeVolume = 213,
 
+  // Tenants' own reports, served by controllers: 215 to 219.
+  kGetTenantOverview = 215,
+
   // Scheduling: 244 to 247.
   kGetTenantCredit = 244,
 

@@ -60,6 +60,10 @@ void ClientWindow::set_price(Operation& operation, Cost price) {
   operation.price = price;
 }
 
+void ClientWindow::raise_priority(Operation& operation) {
+  if (!std::exchange(operation.feedback.has_priority, true)) priority_price_ += operation.price;
+}
+
 void ClientWindow::suspend_operation(Operation& operation) {
   if (operation.state == Operation::State::kActive) {
     active_.erase(operation);

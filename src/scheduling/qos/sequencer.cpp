@@ -16,11 +16,25 @@ bool is_in_range(double value, double max = 1e24) { return value >= 0 && value <
 bool is_in_range(Duration value, double max = 1e15) { return is_in_range(to_double(value), max); }
 bool is_in_range(Rate value) { return is_in_range(Duration(value.nanoseconds_per_second)); }
 
+bool is_valid(const ClassRates& rates) {
+  return is_in_range(rates.reservation) && is_in_range(rates.limit) && is_in_range(rates.burst, 1e18);
+}
+
+bool is_valid(const ClassReport& report) {
+  return is_in_range(report.mean_waiting_price, 1e12) && std::abs(to_double(report.service)) < 2e18;
+}
+
+template <typename T>
+bool are_classes_valid(const std::vector<T>& classes) {
+  return classes.size() <= kClassIndexCount &&
+         std::ranges::all_of(classes, [](const T& entry) { return is_valid(entry); });
+}
+
 bool is_valid(const FlowReport& flow) {
   if (const std::optional<FlowPolicy>& policy = flow.policy) {
     if (!is_in_range(policy->rates.reservation) || !is_in_range(policy->rates.limit) ||
         !is_in_range(policy->rates.burst, 1e18) || !is_in_range(policy->share, 1) ||
-        !is_in_range(policy->release_delay)) {
+        !is_in_range(policy->release_delay) || !are_classes_valid(policy->classes)) {
       return false;
     }
   }
@@ -28,7 +42,7 @@ bool is_valid(const FlowReport& flow) {
          is_in_range(flow.active_share.value_or(0), 1) &&
          is_in_range(flow.first_waiting_timeout.value_or(Duration{})) && is_in_range(flow.first_waiting_price, 1e12) &&
          is_in_range(flow.in_flight) && std::abs(to_double(flow.service.total)) < 2e18 &&
-         std::abs(to_double(flow.service.reserved)) < 2e18;
+         std::abs(to_double(flow.service.reserved)) < 2e18 && are_classes_valid(flow.classes);
 }
 
 bool is_valid(const SequencerReport& report) {
@@ -47,6 +61,8 @@ Cost scale_cost(Cost cost, double factor) { return Cost(std::llround(to_double(c
 }  // namespace
 
 bool Sequencer::Flow::needs_grant() const {
+  if (!classes.empty())
+    return std::ranges::any_of(classes, [](const ClassFlow& entry) { return entry.demand.count > 0; });
   return session->is_heard && report.waiting_count > granted.total - report.received.total;
 }
 
@@ -94,7 +110,9 @@ void Sequencer::expire_clients(TimePoint now) {
     if (has_ended) close_session(session, now);
     position = has_ended ? sessions_.erase(position) : std::next(position);
   }
-  if (sessions_.empty()) tenants_.clear();
+  if (!sessions_.empty()) return;
+  class_timers_ = {};
+  tenants_.clear();
 }
 
 std::optional<Cost> Sequencer::get_credit(TenantId tenant, TimePoint now) const {
@@ -115,6 +133,7 @@ void Sequencer::set_heard(Session& session, bool is_heard, TimePoint now) {
     if (flow->report.waiting_count == 0 && flow->granted_service.total == Cost{}) continue;
     queue_.update_account(*flow->tenant, now);
     settle_grants(*flow, 1, {});
+    if (flow->tenant->classes) settle_class_grants(*flow, {});
     update_flow(*flow);
   }
 }
@@ -187,9 +206,11 @@ void Sequencer::accept_flow(Session& session, const FlowReport& report, TimePoin
   }
   queue_.update_account(tenant, now);
   tenant.largest_price = std::max({tenant.largest_price, report.largest_price, report.mean_waiting_price});
+  if (tenant.classes || !report.classes.empty()) accept_classes(flow, report);
   if (report.policy && report.policy->version >= tenant.policy_version) {
     tenant.policy_version = report.policy->version;
     tenant.rates = report.policy->rates;
+    if (tenant.classes) tenant.classes->set_rates(report.policy->classes);
   }
   flow.report_time = now;
   if (is_new) update_tenant(tenant, now);
@@ -247,6 +268,7 @@ void Sequencer::settle_grants(Flow& flow, double fraction, Service service) {
 }
 
 void Sequencer::update_flow(Flow& flow) {
+  if (flow.tenant->classes) update_class_demand(flow);
   if (const bool needs_grant = flow.needs_grant(); std::exchange(flow.is_queued, needs_grant) != needs_grant) {
     needs_grant ? flow.tenant->queue.push_back(flow) : flow.tenant->queue.erase(flow);
   }
@@ -357,7 +379,7 @@ void Sequencer::schedule_tenant(Tenant& tenant) {
     tenant.release_sum -= tenant.releases.front().price;
     tenant.releases.pop_front();
   }
-  const bool is_backlogged = tenant.queue.get_first() != nullptr;
+  const bool is_backlogged = tenant.classes ? schedule_classes(tenant) : tenant.queue.get_first() != nullptr;
   tenant.due_time = kNever;
   if (is_backlogged) find_short_window(tenant);
   tenant.forced_time = tenant.due_time;
@@ -415,6 +437,25 @@ void Sequencer::update_tenants(TimePoint now) {
   }
 }
 
+void Sequencer::grant_request(Flow& flow, Cost price, bool is_reserved) {
+  Tenant& tenant = *flow.tenant;
+  const Cost reserved_price = is_reserved ? price : Cost{};
+  ++flow.granted.total;
+  flow.granted.reserved += is_reserved ? 1 : 0;
+  flow.granted_service.total += price;
+  flow.granted_service.reserved += reserved_price;
+  granted_price_ += to_double(price);
+  tenant.in_flight += price;
+  flow.due_time = std::min(flow.due_time, tenant.due_time);
+  queue_.charge_service(tenant, price, reserved_price);
+  record_release(tenant, price);
+  flow.sent_sequence = 0;
+  if (!std::exchange(flow.is_pending, true)) flow.session->pending.push_back(&flow);
+  tenant.queue.erase(flow);
+  flow.is_queued = false;
+  update_flow(flow);
+}
+
 void Sequencer::release_requests(const Backlog& others, TimePoint now) {
   const double window = meter_.get_window(cluster_.disk_count);
   const double own_weight = queue_.get_waiting_weight();
@@ -433,34 +474,25 @@ void Sequencer::release_requests(const Backlog& others, TimePoint now) {
     if (own_weight > 0) own_fraction = own_weight / (own_weight + others.weight);
   }
 
+  release_early_requests(now);
   while (FairQueue::Account* account =
              queue_.select_account(now, in_flight_ + (granted_price_ / own_fraction) < window, max_virtual_time)) {
     auto& tenant = static_cast<Tenant&>(*account);
     check_invariant(tenant.queue.get_first() != nullptr, "a tenant without a waiting flow was selected");
-    Flow& flow = *tenant.queue.get_first();
-    const Cost price = std::max(flow.report.mean_waiting_price, unit_cost_ / 2);
     // A release up to one request ahead of the rate stands in for a reserved one.
     const bool is_reserved = queue_.get_guaranteed_rate(tenant) > 0 &&
                              (tenant.reserved_tokens >= -to_double(tenant.largest_price) || tenant.forced_time <= now);
-    const Cost reserved_price = is_reserved ? price : Cost{};
     if (tenant.is_forced_early && tenant.forced_time <= now) {
       tenant.early_finish_time = std::max(tenant.early_finish_time, tenant.last_release_time);
       tenant.early_charge_end = now + get_latency_allowance(unit_cost_);
     }
-    ++flow.granted.total;
-    flow.granted.reserved += is_reserved ? 1 : 0;
-    flow.granted_service.total += price;
-    flow.granted_service.reserved += reserved_price;
-    granted_price_ += to_double(price);
-    tenant.in_flight += price;
-    flow.due_time = std::min(flow.due_time, tenant.due_time);
-    queue_.charge_service(tenant, price, reserved_price);
-    record_release(tenant, price);
-    flow.sent_sequence = 0;
-    if (!std::exchange(flow.is_pending, true)) flow.session->pending.push_back(&flow);
-    tenant.queue.erase(flow);
-    flow.is_queued = false;
-    update_flow(flow);
+    if (tenant.classes) {
+      grant_class_request(tenant, plan_classes(tenant), is_reserved);
+      release_early_requests(now);
+    } else {
+      Flow& flow = *tenant.queue.get_first();
+      grant_request(flow, std::max(flow.report.mean_waiting_price, unit_cost_ / 2), is_reserved);
+    }
   }
   if (queue_.is_window_limited()) congestion_end_ = now + get_latency_allowance(unit_cost_);
 }
@@ -481,7 +513,8 @@ FlowGrant Sequencer::make_grant(Flow& flow, TimePoint now) {
           .overdraft_tokens = get_overdraft(tenant.overdraft_tokens),
           .limit_tokens = tenant.limit_tokens > 0 ? std::max(get_overdraft(tenant.limit_tokens), 0.0F) : -1,
           .ideal_backlog = static_cast<float>(tenant.ideal_backlog - to_double(flow.granted_service.total)),
-          .deadline = flow.due_time == kNever ? std::nullopt : std::optional(flow.due_time - now)};
+          .deadline = flow.due_time == kNever ? std::nullopt : std::optional(flow.due_time - now),
+          .classes = tenant.classes ? make_class_grants(flow) : std::vector<ClassGrant>()};
 }
 
 SequencerReply Sequencer::make_reply(Session& session, const SequencerReport& report, TimePoint now) {
@@ -490,12 +523,12 @@ SequencerReply Sequencer::make_reply(Session& session, const SequencerReport& re
   // Each client keeps what it uses, and gets an equal part of any room that nobody waits for.
   const double room = now < congestion_end_ && virtual_rate_ ? 0 : window - meter_.get_mean_in_flight();
   const double client_window = session.mean_in_flight + (room / client_count);
+  const TimePoint wakeup_time = std::min({queue_.get_wakeup_time(), tenant_update_time_,
+                                          class_timers_.empty() ? kNever : to_time(class_timers_.get_first_tag())});
   SequencerReply reply{.sequence = report.sequence,
                        .is_congested = now < congestion_end_,
                        .window = Cost(static_cast<std::int64_t>(std::clamp(client_window, 1.0, 1e15))),
-                       .poll_delay = queue_.is_window_limited()
-                                         ? Duration{}
-                                         : std::min(queue_.get_wakeup_time(), tenant_update_time_) - now,
+                       .poll_delay = queue_.is_window_limited() ? Duration{} : wakeup_time - now,
 
                        .backlog = {.weight = queue_.get_waiting_weight(),
                                    .virtual_time = queue_.get_virtual_time() + virtual_offset_,

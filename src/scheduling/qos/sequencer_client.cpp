@@ -31,11 +31,13 @@ constexpr double kMaxLimitOverdraftFraction = 1.0 / 32;
 
 }  // namespace
 
-void SequencerClient::set_tenant(TenantId tenant, const TenantRates& rates, std::uint64_t version, TimePoint now) {
+void SequencerClient::set_tenant(TenantId tenant, const TenantRates& rates, std::uint64_t version, TimePoint now,
+                                 std::span<const ClassRates> classes) {
   Flow& flow = flows_[tenant];
   if (flow.is_opened) update_flow(flow, now);
   flow.tenant = tenant;
   flow.rates = rates;
+  if (flow.classes || !classes.empty()) set_classes(flow, classes, now);
   flow.policy_version = version;
   flow.is_policy_known = false;
   if (flow.is_opened) record_change(flow);
@@ -43,9 +45,11 @@ void SequencerClient::set_tenant(TenantId tenant, const TenantRates& rates, std:
 
 std::vector<Operation*> SequencerClient::remove_tenant(TenantId tenant, TimePoint now) {
   std::vector<Operation*> operations;
-  while (Operation* operation = flows_.at(tenant).queue.get_first()) {
-    operations.push_back(operation);
-    finish_operation(*operation, Outcome::kUnused, now);
+  for (ClassIndex index = 0; index < kClassIndexCount; ++index) {
+    while (Operation* operation = flows_.at(tenant).get_queue(index).operations.get_first()) {
+      operations.push_back(operation);
+      finish_operation(*operation, Outcome::kUnused, now);
+    }
   }
   return operations;
 }
@@ -63,15 +67,20 @@ void SequencerClient::update_flow(Flow& flow, TimePoint now) {
     fallback_.reset_virtual_time(flow);
   }
   // Demand is uneven among the clients, and without a sequencer only the limit share claims can move the limit between
-  // them.
-  flow.limit_share = is_silent_ ? 1 : flow.share;
+  // them. But replies that wait for a claim would delay all traffic classes alike.
+  flow.limit_share = is_silent_ && !(flow.classes && !flow.classes->rates.empty()) ? 1 : flow.share;
   fallback_.update_account(flow, now);
+  if (flow.classes) flow.classes->scheduler.update_accounts(flow, fallback_.get_guaranteed_rate(flow));
+}
+
+void SequencerClient::schedule_fallback(Flow& flow) {
+  fallback_.set_backlogged(flow, is_silent_ && (flow.classes ? schedule_classes(flow) : flow.status.queued_count > 0));
 }
 
 void SequencerClient::record_change(Flow& flow) {
   flow.sent_sequence = 0;
   if (!std::exchange(flow.is_changed, true)) changed_.push_back(&flow);
-  if (flow.is_backlogged || is_silent_) fallback_.set_backlogged(flow, is_silent_ && flow.status.queued_count > 0);
+  if (flow.is_backlogged || is_silent_) schedule_fallback(flow);
 }
 
 bool SequencerClient::is_active(const Flow& flow, TimePoint now) {
@@ -127,12 +136,15 @@ bool SequencerClient::is_reserved(const Flow& flow) const {
 bool SequencerClient::has_priority(const Flow& flow, const Operation& operation) const {
   const double rate = fallback_.get_guaranteed_rate(flow);
   const Duration max_time = (kMaxDeadlineIoCount * unit_cost_) + window_.get_reserved_latency().mean;
-  const bool is_short = flow.share * to_double(operation.price) <= rate * to_double(get_latency_allowance(unit_cost_));
-  return flow.status.is_under_reservation &&
-         (is_short || window_.get_priority_price() < std::max(window_.get_size(), window_.get_base_window())) &&
+  return flow.status.is_under_reservation && has_priority_room(flow, operation, rate) &&
          to_double(flow.in_flight) <= (rate * to_double(max_time)) + to_double(flow.largest_price) &&
          flow.share * to_double(operation.price) <=
              flow.overdraft_tokens + (rate * to_double(get_latency_allowance(unit_cost_)));
+}
+
+bool SequencerClient::has_priority_room(const Flow& flow, const Operation& operation, double rate) const {
+  const bool is_short = flow.share * to_double(operation.price) <= rate * to_double(get_latency_allowance(unit_cost_));
+  return is_short || window_.get_priority_price() < std::max(window_.get_size(), window_.get_base_window());
 }
 
 bool SequencerClient::has_room() const {
@@ -154,7 +166,10 @@ void SequencerClient::enqueue(Operation& operation, TimePoint now) {
       (has_priority(flow, operation) ||
        window_.get_in_flight() < std::max(window_.get_size(), window_.get_base_window()) * 3 / 2);
   const bool is_uncontended = flow.status.queued_count == 0 && !is_congested_ && is_under_limit && has_room();
-  if ((has_overdraft || is_uncontended) && FairQueue::can_burst(flow, operation.price)) {
+  if (!flow.classes || operation.traffic_class >= flow.classes->rates.size()) operation.traffic_class = 0;
+  // Only the sequencer knows what a class has left of its limit.
+  const bool needs_grant = flow.classes && flow.classes->scheduler.get_rates(operation.traffic_class).limit > Rate{};
+  if ((has_overdraft || is_uncontended) && !needs_grant && FairQueue::can_burst(flow, operation.price)) {
     release_operation(flow, operation, is_reserved(flow), now);
     return;
   }
@@ -168,6 +183,11 @@ void SequencerClient::add_queued(Flow& flow, Operation& operation) {
   flow.status.queued_price += operation.price;
   has_unreported_arrival_ =
       has_unreported_arrival_ || flow.status.queued_count == 0 || flow.status.is_under_reservation;
+  if (flow.classes) {
+    has_unreported_arrival_ =
+        has_unreported_arrival_ || flow.classes->statuses[operation.traffic_class].queued_count == 0;
+    count_class_operation(flow, operation, 1);
+  }
   ++flow.status.queued_count;
   ++queued_count_;
   record_change(flow);
@@ -176,24 +196,25 @@ void SequencerClient::add_queued(Flow& flow, Operation& operation) {
 // Requests that have been served in part go first, so that their work is not wasted. Among the others, a short request
 // of a throttled tenant overtakes those that the limit takes longer to pay for.
 void SequencerClient::insert_operation(Flow& flow, Operation& operation, TimePoint now) {
-  Operation* previous = flow.last_continuation;
+  Queue& queue = flow.get_queue(operation.traffic_class);
+  Operation* previous = queue.last_continuation;
   if (operation.is_continuation) {
     if (operation.is_requeued) {
       previous = nullptr;
-      for (Operation* next = flow.queue.get_first(); previous != flow.last_continuation && next->is_requeued;
+      for (Operation* next = queue.operations.get_first(); previous != queue.last_continuation && next->is_requeued;
            next = next->next) {
         previous = next;
       }
     }
-    if (previous == flow.last_continuation) flow.last_continuation = &operation;
+    if (previous == queue.last_continuation) queue.last_continuation = &operation;
     flow.status.continuation_price += operation.price;
   } else {
     operation.time =
         now + (flow.rates.limit > Rate{} ? get_accrual_time(operation.price, flow.rates.limit) : Duration{});
-    previous = flow.queue.get_last();
-    while (previous != flow.last_continuation && previous->time > operation.time) previous = previous->previous;
+    previous = queue.operations.get_last();
+    while (previous != queue.last_continuation && previous->time > operation.time) previous = previous->previous;
   }
-  flow.queue.insert_after(previous, operation);
+  queue.operations.insert_after(previous, operation);
 }
 
 Duration SequencerClient::get_required_time(const Flow& flow, bool is_reserved) const {
@@ -208,52 +229,55 @@ bool SequencerClient::needs_more_time(const Flow& flow, const Operation& operati
 
 // A GET of a multipart object passes the queue at the estimated price of its manifest, so a cheap request would expire
 // as often as those GETs. After each, waiting operations with an exact price go first, for the price of one stripe.
-Operation& SequencerClient::apply_exact_price_credit(Flow& flow, Operation& default_operation, TimePoint min_expiry,
+Operation& SequencerClient::apply_exact_price_credit(Queue& queue, Operation& default_operation, TimePoint min_expiry,
                                                      TimePoint now) {
-  const Cost credit = std::exchange(flow.exact_price_credit, Cost{});
-  Operation* operation = flow.last_continuation != nullptr ? flow.last_continuation->next : flow.queue.get_first();
+  const Cost credit = std::exchange(queue.exact_price_credit, Cost{});
+  Operation* operation =
+      queue.last_continuation != nullptr ? queue.last_continuation->next : queue.operations.get_first();
   for (int count = 0; credit > Cost{} && count < kMaxExactPriceSearchCount; ++count, operation = operation->next) {
     if (operation == nullptr || now - operation->time < kOvertakingDelay) break;
     if (operation->is_price_estimated || operation->expiry <= min_expiry) continue;
-    flow.exact_price_credit = credit - operation->price;
+    queue.exact_price_credit = credit - operation->price;
     return *operation;
   }
   return default_operation;
 }
 
-Operation& SequencerClient::select_operation(Flow& flow, bool is_reserved, TimePoint now) const {
+Operation& SequencerClient::select_operation(Flow& flow, ClassIndex index, bool is_reserved, TimePoint now) const {
+  Queue& queue = flow.get_queue(index);
   const TimePoint min_expiry = now + get_required_time(flow, is_reserved);
-  Operation* operation = flow.queue.get_first();
+  Operation* operation = queue.operations.get_first();
   // A transfer always has a continuation queued, and would starve the tenant's other requests.
   if (operation->is_continuation) {
-    Operation* other = flow.last_continuation->next;
-    if (other != nullptr && flow.overtaking_debt <= Cost{} && now - other->time >= kOvertakingDelay) {
-      other = &apply_exact_price_credit(flow, *other, min_expiry, now);
-      flow.overtaking_debt = other->price * kContinuationShare;
+    Operation* other = queue.last_continuation->next;
+    if (other != nullptr && queue.overtaking_debt <= Cost{} && now - other->time >= kOvertakingDelay) {
+      other = &apply_exact_price_credit(queue, *other, min_expiry, now);
+      queue.overtaking_debt = other->price * kContinuationShare;
       return *other;
     }
     // If the rest of an overtaking request repaid the debt, such requests would starve the transfers.
-    flow.overtaking_debt = operation->is_overtaking
-                               ? std::max(flow.overtaking_debt, operation->price * kContinuationShare)
-                               : std::max(flow.overtaking_debt - operation->price, Cost{});
-    if (operation->is_overtaking) flow.exact_price_credit = operation->price;
+    queue.overtaking_debt = operation->is_overtaking
+                                ? std::max(queue.overtaking_debt, operation->price * kContinuationShare)
+                                : std::max(queue.overtaking_debt - operation->price, Cost{});
+    if (operation->is_overtaking) queue.exact_price_credit = operation->price;
     return *operation;
   }
-  return apply_exact_price_credit(flow, select_operation_by_expiry(flow, min_expiry), min_expiry, now);
+  return apply_exact_price_credit(queue, select_operation_by_expiry(queue, flow.rates.limit > Rate{}, min_expiry),
+                                  min_expiry, now);
 }
 
 // The oldest operation that has enough time left, or else the newest. Work on any other would be wasted.
-Operation& SequencerClient::select_operation_by_expiry(Flow& flow, TimePoint min_expiry) {
-  Operation* operation = flow.queue.get_first();
+Operation& SequencerClient::select_operation_by_expiry(Queue& queue, bool is_limited, TimePoint min_expiry) {
+  Operation* operation = queue.operations.get_first();
   if (operation->expiry > min_expiry) return *operation;
   // The time that is required varies, so the search goes in both directions.
-  if (flow.last_late != nullptr) operation = flow.last_late;
+  if (queue.last_late != nullptr) operation = queue.last_late;
   while (operation->expiry > min_expiry) operation = operation->previous;
-  while (operation->next != nullptr && operation->expiry <= min_expiry) operation = (flow.last_late = operation)->next;
-  if (operation->expiry > min_expiry || flow.rates.limit == Rate{}) return *operation;
+  while (operation->next != nullptr && operation->expiry <= min_expiry) operation = (queue.last_late = operation)->next;
+  if (operation->expiry > min_expiry || !is_limited) return *operation;
   // A limited tenant's queue ends with its dearest requests, which are the likeliest to fail and keep the others late.
   Operation* newest = operation;
-  for (int count = 0; count < kMaxNewestSearchCount && operation != flow.last_continuation; ++count) {
+  for (int count = 0; count < kMaxNewestSearchCount && operation != queue.last_continuation; ++count) {
     if (operation->expiry > newest->expiry) newest = operation;
     operation = operation->previous;
   }
@@ -261,9 +285,11 @@ Operation& SequencerClient::select_operation_by_expiry(Flow& flow, TimePoint min
 }
 
 void SequencerClient::remove_queued(Flow& flow, Operation& operation) {
-  if (flow.last_continuation == &operation) flow.last_continuation = operation.previous;
-  if (flow.last_late == &operation) flow.last_late = operation.previous;
-  flow.queue.erase(operation);
+  Queue& queue = flow.get_queue(operation.traffic_class);
+  if (flow.classes) count_class_operation(flow, operation, -1);
+  if (queue.last_continuation == &operation) queue.last_continuation = operation.previous;
+  if (queue.last_late == &operation) queue.last_late = operation.previous;
+  queue.operations.erase(operation);
   flow.status.queued_price -= operation.price;
   if (operation.is_continuation) flow.status.continuation_price -= operation.price;
   --flow.status.queued_count;
@@ -309,7 +335,7 @@ void SequencerClient::release_operation(Flow& flow, Operation& operation, bool i
       .is_degraded = is_overcommitted_};
   operation.is_shed = is_shed(flow);
   window_.start_operation(operation, now);
-  charge_service(flow, operation.price, is_reserved);
+  charge_service(flow, operation, operation.price);
 }
 
 bool SequencerClient::is_shed(const Flow& flow) const {
@@ -327,12 +353,15 @@ void SequencerClient::update_feedback(Operation& operation, TimePoint now) {
       std::min(operation.feedback.deadline, std::optional(get_deadline(flow, operation, /*is_reserved=*/true, now)));
 }
 
-void SequencerClient::charge_service(Flow& flow, Cost price, bool is_reserved) {
+void SequencerClient::charge_service(Flow& flow, const Operation& operation, Cost price) {
+  const bool is_reserved = operation.feedback.is_reserved;
   // What a client releases in a long silence comes from its shares, which the sequencer has withheld.
   if (!is_silent_ || flow.time - silence_time_ < get_latency_allowance(unit_cost_)) {
     flow.service.total += price;
     if (is_reserved) flow.service.reserved += price;
+    if (flow.classes) flow.classes->flows[operation.traffic_class].service += price;
   }
+  if (flow.classes && is_silent_) flow.classes->scheduler.charge_service(operation.traffic_class, price);
   fallback_.charge_service(flow, price, is_reserved ? price : Cost{});
   record_change(flow);
 }
@@ -360,19 +389,22 @@ Operation* SequencerClient::dequeue(TimePoint now) {
     granted_.pop_back();
     return operation;
   }
-  FairQueue::Account* account = is_silent_ ? select_fallback_account(now) : nullptr;
-  if (account == nullptr) return nullptr;
-  auto& flow = static_cast<Flow&>(*account);
-  Operation& operation = select_operation(flow, is_reserved(flow), now);
-  release_operation(flow, operation, is_reserved(flow), now);
-  return &operation;
+  if (!is_silent_) return nullptr;
+  if (Operation* operation = dequeue_early(now)) return operation;
+  while (FairQueue::Account* account = select_fallback_account(now)) {
+    auto& flow = static_cast<Flow&>(*account);
+    const ClassScheduler::Plan plan = flow.classes ? plan_classes(flow) : ClassScheduler::Plan{.next = 0};
+    if (plan.next) return &release_planned(flow, *plan.next, plan, now);
+    schedule_fallback(flow);
+  }
+  return nullptr;
 }
 
 void SequencerClient::correct_price(Operation& operation, Cost price, TimePoint now) {
   Flow& flow = flows_.at(operation.tenant);
   update_flow(flow, now);
   flow.largest_price = std::max(flow.largest_price, price);
-  charge_service(flow, price - operation.price, operation.feedback.is_reserved);
+  charge_service(flow, operation, price - operation.price);
   window_.set_price(operation, price);
 }
 
@@ -392,13 +424,14 @@ void SequencerClient::correct_estimate(Operation& operation, Cost price, TimePoi
   operation.price = price;
   operation.is_price_estimated = false;
   operation.time = operation.release_time;
+  Queue& queue = flow.get_queue(operation.traffic_class);
   if (operation.is_continuation) {
     operation.is_requeued = true;
     insert_operation(flow, operation, now);
   } else {
-    flow.queue.insert_after(flow.last_continuation, operation);
+    queue.operations.insert_after(queue.last_continuation, operation);
   }
-  flow.last_late = nullptr;
+  queue.last_late = nullptr;
   add_queued(flow, operation);
 }
 
@@ -473,6 +506,7 @@ SequencerReport SequencerClient::make_report(TimePoint now) {
   for (Flow* flow : changed_) {
     if (flow->sent_sequence == 0) flow->sent_sequence = sequence_;
     const auto count = static_cast<std::int64_t>(flow->status.queued_count);
+    const Operation* first = flow->queue.operations.get_first();
     FlowReport& entry = report.flows.emplace_back(FlowReport{
         .tenant = flow->tenant,
         .waiting_count =
@@ -483,9 +517,10 @@ SequencerReport SequencerClient::make_report(TimePoint now) {
         .service = flow->service,
         .in_flight = flow->in_flight,
         .active_share = flow->active_share,
-        .first_waiting_price = count > 0 ? flow->queue.get_first()->price : Cost{}});
-    if (count > 0 && flow->queue.get_first()->expiry < now + kPromiseWindow)
-      entry.first_waiting_timeout = std::max(flow->queue.get_first()->expiry, now) - now;
+        .first_waiting_price = first != nullptr ? first->price : Cost{}});
+    if (first != nullptr && first->expiry < now + kPromiseWindow)
+      entry.first_waiting_timeout = std::max(first->expiry, now) - now;
+    if (flow->classes) report_classes(*flow, entry);
     if (flow->is_policy_known) continue;
     // Without a history, the first request is due when a server at the reserved rate would have finished it.
     Duration delay = std::max(flow->release_time, now) - now;
@@ -498,6 +533,7 @@ SequencerReport SequencerClient::make_report(TimePoint now) {
                     .share = static_cast<float>(get_granted_share(*flow)),
                     .release_delay = std::min(delay, kPromiseWindow / 2),
                     .has_history = flow->release_time != kNever};
+    if (flow->classes) entry.policy->classes = flow->classes->rates;
   }
   return report;
 }
@@ -517,7 +553,10 @@ void SequencerClient::accept_reply(const SequencerReply& reply, TimePoint now) {
   poll_time_ = now + std::clamp(reply.poll_delay, Duration{}, kPromiseWindow);
   if (std::exchange(is_silent_, false)) {
     silence_end_ = now;
-    for (Flow* flow : opened_) fallback_.set_backlogged(*flow, false);
+    for (Flow* flow : opened_) {
+      fallback_.set_backlogged(*flow, false);
+      class_timers_.erase(*flow);
+    }
   }
   std::erase_if(changed_, [&](Flow* flow) {
     flow->is_changed = flow->sent_sequence == 0 || flow->sent_sequence > reply.sequence;
@@ -528,6 +567,21 @@ void SequencerClient::accept_reply(const SequencerReply& reply, TimePoint now) {
   if (!lacks_clients_) clear_active_shares(now);
   for (const FlowGrant& grant : reply.flows) accept_grant(grant, now);
   std::ranges::reverse(granted_);
+}
+
+Operation& SequencerClient::release_granted(Flow& flow, ClassIndex index, bool is_reserved_grant,
+                                            const FlowGrant& grant, TimePoint now) {
+  Operation& operation = select_operation(flow, index, is_reserved_grant, now);
+  // The tenant's flows take turns, so the fallback continues with this one after a whole round.
+  flow.balance = 0;
+  if (is_reserved_grant) flow.reserved_tokens = 0;
+  if (const double rate = FairQueue::get_entitled_rate(flow) / flow.share; rate > 0) {
+    flow.release_time = now + Duration(static_cast<std::int64_t>(std::min(to_double(operation.price) / rate, 1e15)));
+  }
+  release_operation(flow, operation, is_reserved_grant || (!grant.is_backlogged && is_reserved(flow)), now);
+  if (grant.deadline) operation.feedback.deadline = std::min(operation.feedback.deadline, grant.deadline);
+  granted_.push_back(&operation);
+  return operation;
 }
 
 void SequencerClient::accept_grant(const FlowGrant& grant, TimePoint now) {
@@ -549,18 +603,9 @@ void SequencerClient::accept_grant(const FlowGrant& grant, TimePoint now) {
   const std::uint32_t reserved_count = grant.granted.reserved - flow.received.reserved;
   flow.received = grant.granted;
   if (count > 0) record_change(flow);
-  for (std::uint32_t index = 0; index < count && flow.status.queued_count > 0; ++index) {
-    Operation& operation = select_operation(flow, index < reserved_count, now);
-    // The tenant's flows take turns, so the fallback continues with this one after a whole round.
-    flow.balance = 0;
-    if (index < reserved_count) flow.reserved_tokens = 0;
-    if (const double rate = FairQueue::get_entitled_rate(flow) / flow.share; rate > 0) {
-      flow.release_time = now + Duration(static_cast<std::int64_t>(std::min(to_double(operation.price) / rate, 1e15)));
-    }
-    release_operation(flow, operation, index < reserved_count || (!grant.is_backlogged && is_reserved(flow)), now);
-    if (grant.deadline) operation.feedback.deadline = std::min(operation.feedback.deadline, grant.deadline);
-    granted_.push_back(&operation);
-  }
+  if (flow.classes) accept_class_grants(flow, grant, {count, reserved_count}, now);
+  for (std::uint32_t index = 0; index < count && flow.queue.operations.get_first() != nullptr; ++index)
+    release_granted(flow, 0, index < reserved_count, grant, now);
 
   const double unreported = to_double(flow.service.total) - to_double(grant.service.total);
   const double unreported_reserved = to_double(flow.service.reserved) - to_double(grant.service.reserved);
@@ -579,6 +624,8 @@ void SequencerClient::start_session() {
   for (Flow* flow : opened_) {
     flow->received = {};
     flow->service = {};
+    for (std::size_t index = 0; flow->classes && index < kClassIndexCount; ++index)
+      flow->classes->flows[index] = {.queue = flow->classes->flows[index].queue};
     flow->is_policy_known = false;
     if (flow->is_changed || flow->status.queued_count > 0) record_change(*flow);
   }
@@ -594,7 +641,8 @@ void SequencerClient::set_silent(TimePoint now) {
   for (Flow* flow : opened_) {
     fallback_.reset_virtual_time(*flow);
     update_flow(*flow, now);
-    fallback_.set_backlogged(*flow, flow->status.queued_count > 0);
+    if (flow->classes) flow->classes->scheduler.drain_limit_tokens();
+    schedule_fallback(*flow);
   }
 }
 

@@ -66,8 +66,8 @@ void SequencerLink::schedule_report() {
   if (time < timer_expiry_) timer_.start_at(std::max(timer_expiry_ = time, runtime_.now()));
 }
 
-void SequencerLink::report_arrival(TenantId tenant) {
-  is_urgent_ = is_urgent_ || !client_.get_flow_status(tenant).is_backlogged;
+void SequencerLink::report_arrival(TenantId tenant, bool is_first_of_class) {
+  is_urgent_ = is_urgent_ || is_first_of_class || !client_.get_flow_status(tenant).is_backlogged;
   schedule_report();
 }
 

@@ -28,7 +28,7 @@ class SequencerLink {
   void schedule_report();
 
   // The same, if a request of `tenant` has begun to wait. Unless the tenant has a backlog, the report is urgent.
-  void report_arrival(TenantId tenant);
+  void report_arrival(TenantId tenant, bool is_first_of_class = false);
 
  private:
   [[nodiscard]] Duration get_budget_interval() const;

@@ -79,7 +79,8 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
 
   void correct_price(Cost true_price) override {
     if (const auto entry = admission_.tenants_.find(tenant); entry != admission_.tenants_.end()) {
-      entry->second.estimated_price += (true_price - entry->second.estimated_price) / 8;
+      Cost& estimated_price = entry->second.get_estimated_price(traffic_class);
+      estimated_price += (true_price - estimated_price) / 8;
     }
     link_.get_client().correct_estimate(*this, true_price, now());
     state == State::kQueued ? link_.report_arrival(tenant) : link_.schedule_report();
@@ -108,6 +109,7 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
   }
 
   Task<Status> resume_request(TimePoint deadline) override {
+    const TimePoint start_time = now();
     if (state == State::kQueued) {
       admission_.dequeue_operations(link_);
       const TimePoint refusal_time = admission_.get_refusal_time({.deadline = deadline});
@@ -115,6 +117,7 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
         if (!co_await signal.wait_until(refusal_time) && state == State::kQueued)
           co_return make_throttled_status(tenant, "the request was not admitted in time for its deadline", {});
       }
+      record_wait(WaitCause::kLimit, start_time);
       if (state == State::kFinished) co_return make_unknown_tenant_status(tenant);
     }
     if (admission_.window_.try_resume(*this, now())) co_return absl::OkStatus();
@@ -127,17 +130,20 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
       if (!co_await signal.wait_until(deadline))
         co_return absl::DeadlineExceededError("the disks had no room for the request by its deadline");
     }
+    record_wait(WaitCause::kCapacity, start_time);
     co_return absl::OkStatus();
   }
 
   Task<Status> confirm_completion(TimePoint deadline) override {
     const qos::SequencerClient::FlowStatus& flow = link_.get_client().get_flow_status(tenant);
-    is_completed_ =
-        admission_.limit_shares_.try_charge_limit_share(tenant, price, flow.is_under_limit ? flow.share : 0);
+    is_completed_ = admission_.limit_shares_.try_charge_limit_share(tenant, price, flow.is_under_limit ? flow.share : 0,
+                                                                    overtakes());
     if (!is_completed_) {
       link_.get_client().finish_operation(*this, qos::SequencerClient::Outcome::kCompleted, now());
       admission_.dequeue_operations(link_);
-      is_completed_ = co_await admission_.limit_shares_.wait_for_limit_share(tenant, price, deadline);
+      const TimePoint start_time = now();
+      is_completed_ = co_await admission_.limit_shares_.wait_for_limit_share(tenant, price, deadline, overtakes());
+      record_wait(WaitCause::kLimit, start_time);
     }
     if (is_completed_) co_return absl::OkStatus();
     link_.get_client().try_refund(*this, now());
@@ -146,6 +152,26 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
 
   std::shared_ptr<void> defer_reply() override { return admission_.limit_shares_.defer_reply(tenant); }
 
+  // Whether it passes its tenant's other classes while they wait for limit share.
+  [[nodiscard]] bool overtakes() const {
+    return feedback.has_priority && !link_.get_client().get_class_statuses(tenant).empty();
+  }
+
+  void record_wait(WaitCause cause, TimePoint start_time) const {
+    if (request_wait != nullptr) request_wait->record_wait(cause, start_time, now());
+  }
+
+  // Why it has waited for its release, by the sequencer's latest reply.
+  [[nodiscard]] WaitCause find_queue_cause() const {
+    const qos::SequencerClient& client = link_.get_client();
+    const qos::SequencerClient::FlowStatus& flow = client.get_flow_status(tenant);
+    const auto classes = client.get_class_statuses(tenant);
+    if (!classes.empty() && classes[traffic_class].is_at_limit) return WaitCause::kClassLimit;
+    if (flow.is_at_limit || (!flow.is_under_limit && !client.is_congested())) return WaitCause::kLimit;
+    return Operation::is_shed ? WaitCause::kShed : WaitCause::kCapacity;
+  }
+
+  RequestWait* request_wait = nullptr;
   Signal signal;
   share::RateLimitClient::PendingRequest pending_request;
 
@@ -189,19 +215,48 @@ void TierqAdmission::add_rates(const qos::TenantRates& rates, double sign) {
   total_weight_ += sign * rates.weight;
 }
 
-void TierqAdmission::set_tenant(TenantId tenant, const TenantPolicy& policy) {
+qos::TenantRates TierqAdmission::convert_rates(const TenantPolicy& policy) const {
   // The other half of the allowance covers the work in flight, and limit share on its way between gateways.
-  const qos::TenantRates rates{
-      .tier = policy.tier,
-      .reservation = to_disk_rate(profile_, policy.reservation),
-      .weight = policy.weight,
-      .limit = to_disk_rate(profile_, policy.limit.value_or(0)),
-      .burst = qos::get_accrued_service(to_disk_rate(profile_, get_burst_units(policy, profile_) / 2), 1s)};
+  return {.tier = policy.tier,
+          .reservation = to_disk_rate(profile_, policy.reservation),
+          .weight = policy.weight,
+          .limit = to_disk_rate(profile_, policy.limit.value_or(0)),
+          .burst = qos::get_accrued_service(to_disk_rate(profile_, get_burst_units(policy, profile_) / 2), 1s)};
+}
+
+std::vector<qos::ClassRates> TierqAdmission::set_classes(TenantEntry& entry, const TenantPolicy& policy) const {
+  const std::vector<TrafficClass> classes = policy.classes.empty() ? policy.classes : policy.list_classes();
+  entry.classes.resize(classes.size(), {.estimated_price = profile_.get_unit_cost()});
+  double total_weight = 0;
+  double spare_units = policy.limit.value_or(0);
+  for (const TrafficClass& traffic_class : classes) {
+    total_weight += traffic_class.weight;
+    spare_units = std::max(0.0, spare_units - policy.resolve_class(traffic_class).reservation);
+  }
+  std::vector<qos::ClassRates> result;
+  result.reserve(classes.size());
+  for (const TrafficClass& traffic_class : classes) {
+    const TenantPolicy own = policy.resolve_class(traffic_class);
+    const qos::TenantRates rates = convert_rates(own);
+    const double max_units = std::min(own.limit.value_or(policy.limit.value_or(0)), policy.limit.value_or(HUGE_VAL));
+    const double share_units = policy.limit ? own.reservation + (spare_units * own.weight / total_weight) : max_units;
+    ClassEntry& class_entry = entry.classes[result.size()];
+    class_entry.limit = rates.limit;
+    class_entry.max_rate = to_disk_rate(profile_, max_units);
+    class_entry.min_rate = std::max(to_disk_rate(profile_, std::min(max_units, share_units)), qos::Rate{1});
+    result.push_back({rates.reservation, rates.weight, rates.limit, rates.burst});
+  }
+  return result;
+}
+
+void TierqAdmission::set_tenant(TenantId tenant, const TenantPolicy& policy) {
+  const qos::TenantRates rates = convert_rates(policy);
   const auto [entry, is_new] = tenants_.try_emplace(tenant, rates, profile_.get_unit_cost());
   if (!is_new) add_rates(entry->second.rates, -1);
   add_rates(entry->second.rates = rates, 1);
   limit_shares_.set_tenant(tenant, policy);
-  get_link(tenant).get_client().set_tenant(tenant, rates, policy_version_, runtime_.now());
+  get_link(tenant).get_client().set_tenant(tenant, rates, policy_version_, runtime_.now(),
+                                           set_classes(entry->second, policy));
   dequeue_operations(get_link(tenant));
 }
 
@@ -226,9 +281,15 @@ bool TierqAdmission::expects_priority(TenantId tenant) const {
 }
 
 // Wrong estimates would release far more than a low rate allows. That fills a limit, and then the reservation suffers.
-bool TierqAdmission::can_correct_price(TenantId tenant, ClassIndex /*traffic_class*/) const {
+bool TierqAdmission::can_correct_price(TenantId tenant, ClassIndex traffic_class) const {
   const auto entry = tenants_.find(tenant);
-  if (entry == tenants_.end() || entry->second.rates.reservation == qos::Rate{}) return true;
+  if (entry == tenants_.end()) return true;
+  // One class's estimates must not use up the limit of the others, and no claim bounds a class.
+  if (const std::vector<ClassEntry>& classes = entry->second.classes;
+      traffic_class < classes.size() && classes[traffic_class].max_rate > qos::Rate{}) {
+    return false;
+  }
+  if (entry->second.rates.reservation == qos::Rate{}) return true;
   const qos::SequencerClient::FlowStatus& flow = get_client(tenant).get_flow_status(tenant);
   const qos::Rate rate = flow.is_backlogged ? entry->second.rates.reservation : entry->second.rates.limit;
   return rate == qos::Rate{} || qos::get_accrued_service(rate, 1s) > 2 * get_max_stripe_price(profile_);
@@ -269,14 +330,24 @@ bool TierqAdmission::may_queue_first_request(const qos::TenantRates& rates) cons
          rates.weight * static_cast<double>(get_held_bound()) >= 8 * total_weight_;
 }
 
+// The classes that have a queue divide their tenant's queue space equally.
+double TierqAdmission::get_charged_count(TenantId tenant, const TenantEntry& entry, ClassIndex traffic_class) const {
+  const auto statuses = get_client(tenant).get_class_statuses(tenant);
+  const auto queue_count = std::ranges::count_if(statuses, [](const auto& status) { return status.queued_count > 0; });
+  return static_cast<double>(statuses[traffic_class < entry.classes.size() ? traffic_class : 0].queued_count) *
+         static_cast<double>(queue_count);
+}
+
 // A tenant may queue a multiple of the free space, mostly by its reservation, so the longest queues are refused first.
 // It may always queue a small part of the bound by its reservation.
-Status TierqAdmission::check_queue_space(TenantId tenant, ClassIndex /*traffic_class*/) {
+Status TierqAdmission::check_queue_space(TenantId tenant, ClassIndex traffic_class) {
   const auto entry = tenants_.find(tenant);
   if (entry == tenants_.end()) return make_unknown_tenant_status(tenant);
   const qos::SequencerClient::FlowStatus& flow = get_client(tenant).get_flow_status(tenant);
   const qos::TenantRates& rates = entry->second.rates;
-  if (flow.queued_count == 0 && may_queue_first_request(rates)) return absl::OkStatus();
+  const double queued_count = entry->second.classes.empty() ? static_cast<double>(flow.queued_count)
+                                                            : get_charged_count(tenant, entry->second, traffic_class);
+  if (queued_count == 0 && may_queue_first_request(rates)) return absl::OkStatus();
 
   const qos::TierAmounts& reservations = window_.cluster.reservations;
   const auto bound = static_cast<double>(get_queue_bound());
@@ -288,8 +359,8 @@ Status TierqAdmission::check_queue_space(TenantId tenant, ClassIndex /*traffic_c
   const double free_count = bound - static_cast<double>(get_queued_count());
   // A tenant that uses few gateways may queue there some of what it leaves at the others.
   const double unused_count = std::max(0.0, (flow.share * window_.cluster.client_count) - 1);
-  if (static_cast<double>(flow.queued_count) < std::max(reserved_part * bound * (1 + (3 * unused_count)) / 8,
-                                                        ((8 * reserved_part) + (weighted_part / 8)) * free_count)) {
+  if (queued_count < std::max(reserved_part * bound * (1 + (3 * unused_count)) / 8,
+                              ((8 * reserved_part) + (weighted_part / 8)) * free_count)) {
     return absl::OkStatus();
   }
   // Formatting a status costs more than the rest of a refusal.
@@ -309,20 +380,26 @@ Status TierqAdmission::check_transfer_space(TenantId tenant, ClassIndex traffic_
   return has_space ? absl::OkStatus() : check_queue_space(tenant, traffic_class);
 }
 
-ContinuationDelay TierqAdmission::estimate_continuation_delay(TenantId tenant, ClassIndex /*traffic_class*/) const {
+ContinuationDelay TierqAdmission::estimate_continuation_delay(TenantId tenant, ClassIndex traffic_class) const {
   const auto entry = tenants_.find(tenant);
   if (entry == tenants_.end()) return {};
   const qos::SequencerClient::FlowStatus& flow = get_client(tenant).get_flow_status(tenant);
-  if (entry->second.rates.limit == qos::Rate{} || (flow.is_under_limit && flow.queued_count == 0))
-    return {.queued_count = flow.queued_count};
-  const auto get_delay = [&](Cost price) {
-    return std::min(qos::get_accrual_time(price, entry->second.rates.limit), kMaxContinuationDelay);
+  const qos::SequencerClient::QueueStatus* queue = &flow;
+  ClassEntry rates{.max_rate = entry->second.rates.limit, .min_rate = entry->second.rates.limit};
+  if (traffic_class < entry->second.classes.size()) {
+    queue = &get_client(tenant).get_class_statuses(tenant)[traffic_class];
+    rates = entry->second.classes[traffic_class];
+  }
+  if (rates.max_rate == qos::Rate{} || (flow.is_under_limit && queue->queued_count == 0 && rates.limit == qos::Rate{}))
+    return {.queued_count = queue->queued_count};
+  const auto get_delay = [&](Cost price, qos::Rate rate) {
+    return std::min(qos::get_accrual_time(price, rate), kMaxContinuationDelay);
   };
   // The factor covers the requests that overtake continuations.
-  const Cost max_price = (flow.continuation_price + get_max_stripe_price(profile_)) * 3 / 2;
-  return {.min = get_delay(flow.continuation_price),
-          .max = get_delay(max_price * window_.cluster.client_count),
-          .queued_count = flow.queued_count};
+  const Cost max_price = (queue->continuation_price + get_max_stripe_price(profile_)) * 3 / 2;
+  return {.min = get_delay(queue->continuation_price, rates.max_rate),
+          .max = get_delay(max_price * window_.cluster.client_count, rates.min_rate),
+          .queued_count = queue->queued_count};
 }
 
 // A request that is admitted can still finish, if it is served as reserved work.
@@ -340,12 +417,15 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
   }
   const TimePoint refusal_time = get_refusal_time(request);
   auto ticket = std::make_unique<StripeTicket>(
-      *this, tenant, request.is_price_estimated ? tenants_.at(tenant).estimated_price : request.price,
+      *this, tenant,
+      request.is_price_estimated ? tenants_.at(tenant).get_estimated_price(request.traffic_class) : request.price,
       request.deadline - request.commit_time);
   ticket->is_continuation = request.is_continuation;
   ticket->is_price_estimated = request.is_price_estimated;
   ticket->is_requeued = request.is_requeued;
   ticket->is_overtaking = request.is_overtaking;
+  ticket->traffic_class = request.traffic_class;
+  ticket->request_wait = request.wait;
   SequencerLink& link = get_link(tenant);
   const auto update_stopwatch = [&](bool lacks_limit_share) {
     const bool is_limited = lacks_limit_share || link.get_client().get_flow_status(tenant).is_at_limit;
@@ -358,28 +438,35 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
     const std::size_t count = tenants_.at(tenant).rates.reservation == qos::Rate{} ? 1 : 0;
     unreserved_count_ += count;
     const absl::Cleanup restore_count = [this, count] { unreserved_count_ -= count; };
-    link.report_arrival(tenant);
+    const auto classes = link.get_client().get_class_statuses(tenant);
+    link.report_arrival(tenant, !classes.empty() && classes[ticket->traffic_class].queued_count == 1);
     update_stopwatch(/*lacks_limit_share=*/false);
+    const TimePoint start_time = runtime_.now();
     co_await ticket->signal.wait_until(refusal_time);
+    if (request.wait != nullptr) ticket->record_wait(ticket->find_queue_cause(), start_time);
   }
 
   bool is_admitted = ticket->state != qos::Operation::State::kQueued;
-  if (is_admitted && limit_shares_.is_exhausted(tenant, request.deadline)) {
+  if (is_admitted && limit_shares_.is_exhausted(tenant, request.deadline) && !ticket->overtakes()) {
     update_stopwatch(/*lacks_limit_share=*/true);
     // Released requests that wait here would all start at once.
     const TimePoint end_time =
         request.is_continuation
             ? refusal_time
             : std::min(refusal_time, runtime_.now() + (2 * qos::get_latency_allowance(profile_.io_time)));
+    const TimePoint start_time = runtime_.now();
     is_admitted = co_await limit_shares_.wait_for_admission(tenant, request.deadline, end_time);
+    ticket->record_wait(WaitCause::kLimit, start_time);
   }
   if (is_admitted && ticket->state == qos::Operation::State::kActive && has_excess_in_flight()) {
     window_.defer_operation(*ticket);
     dequeue_operations(link);
     is_admitted = request.is_continuation || ticket->state != qos::Operation::State::kResuming ||
                   get_queued_count() <= get_queue_bound();
+    const TimePoint start_time = runtime_.now();
     while (is_admitted && ticket->state == qos::Operation::State::kResuming)
       is_admitted = co_await ticket->signal.wait_until(refusal_time);
+    ticket->record_wait(WaitCause::kCapacity, start_time);
   }
   if (is_admitted) ticket->pending_request = limit_shares_.add_pending_request(tenant, ticket->price);
   update_stopwatch(/*lacks_limit_share=*/false);

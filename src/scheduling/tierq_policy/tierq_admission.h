@@ -34,17 +34,32 @@ class TierqAdmission final : public Admission {
  private:
   class StripeTicket;
 
+  struct ClassEntry {
+    qos::Rate limit;     // Its own.
+    qos::Rate max_rate;  // By its own limit and its tenant's. Zero if neither has one.
+    qos::Rate min_rate;  // What those limits leave it while all classes saturate.
+    Cost estimated_price{};
+  };
+
   struct TenantEntry {
     qos::TenantRates rates;
-    Cost estimated_price{};      // The moving average of the corrected prices.
-    Status refusal;              // For a full queue.
-    Duration refusal_latency{};  // On which its retry delay is based.
+    Cost estimated_price{};           // The moving average of the corrected prices.
+    Status refusal;                   // For a full queue.
+    Duration refusal_latency{};       // On which its retry delay is based.
+    std::vector<ClassEntry> classes;  // By `ClassIndex`. Empty for a tenant without classes.
+
+    Cost& get_estimated_price(ClassIndex index) {
+      return index < classes.size() ? classes[index].estimated_price : estimated_price;
+    }
   };
 
   SequencerLink& get_link(TenantId tenant) { return links_[share::get_shard_index(tenant, links_.size())]; }
   [[nodiscard]] const qos::SequencerClient& get_client(TenantId tenant) const {
     return links_[share::get_shard_index(tenant, links_.size())].get_client();
   }
+  [[nodiscard]] qos::TenantRates convert_rates(const TenantPolicy& policy) const;
+  std::vector<qos::ClassRates> set_classes(TenantEntry& entry, const TenantPolicy& policy) const;
+  [[nodiscard]] double get_charged_count(TenantId tenant, const TenantEntry& entry, ClassIndex traffic_class) const;
   void add_rates(const qos::TenantRates& rates, double sign);
   [[nodiscard]] std::size_t get_held_bound() const;
   [[nodiscard]] bool has_excess_in_flight() const;

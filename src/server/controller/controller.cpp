@@ -41,6 +41,13 @@ control::TenantList list_tenants(const TenantTable& table, const control::ListTe
   return page;
 }
 
+Status make_unmeasured_error() {
+  return absl::UnavailableError("the new leader is waiting for the reports of the nodes and gateways");
+}
+
+// Each reads etcd, and delays the next write of the record. An administrator's request is never refused.
+constexpr std::size_t kMaxTenantHistoryRequestCount = 8;
+
 // Answers the requests of one controller process from the state and the leader of its `TermRunner`.
 class ControllerProcess final : public Controller {
  public:
@@ -90,9 +97,8 @@ class ControllerProcess final : public Controller {
   Result<Overview> get_overview(const OverviewQuery& query) override {
     if (!is_leader()) return make_not_leader_error();
     if (Status error = terms_.get_rollback_detector().check_current(); !error.ok()) return error;
-    if (query.max_tenant_count > 0 && !get_leader().get_activity().is_activity_measured()) {
-      return absl::UnavailableError("the new leader is waiting for the reports of the nodes and gateways");
-    }
+    if (query.max_tenant_count > 0 && !get_leader().get_activity().is_activity_measured())
+      return make_unmeasured_error();
     Overview overview = get_leader().get_activity().make_overview(query, runtime_.now());
     describe_leader(overview.status);
     return overview;
@@ -169,7 +175,9 @@ class ControllerProcess final : public Controller {
   }
 
   Task<Result<ServiceHistory>> read_service_history(control::GetServiceHistory request) {
-    const Tenant* tenant = state_.get_tenants().find_by_name(request.tenant_name);
+    const TenantTable& tenants = state_.get_tenants();
+    const Tenant* tenant =
+        request.tenant != 0 ? tenants.find_by_id(request.tenant) : tenants.find_by_name(request.tenant_name);
     if (tenant == nullptr)
       co_return absl::NotFoundError(fmt::format("tenant {:?} does not exist", request.tenant_name));
     if (request.range.begin < 0ns ||
@@ -341,10 +349,13 @@ class ControllerProcess final : public Controller {
     register_leader_handler<control::ListTenants>(admin, [this](const auto& request, const auto& responder) {
       responder.send_reply(list_tenants(state_.get_tenants(), request));
     });
-    register_leader_handler<control::GetServiceHistory>(admin, [this](const auto& request, auto responder) {
-      history_requests_.emplace_back(request, responder);
-      history_signal_.notify();
-    });
+    register_leader_handler<control::GetServiceHistory>(
+        rpc::Access::kClusterOrAdmin, [this](const auto& request, auto responder) {
+          if (request.tenant != 0 && history_requests_.size() >= kMaxTenantHistoryRequestCount)
+            return responder.send_error(make_busy_status("the controller is reading other tenants' records", 1s));
+          history_requests_.emplace_back(request, responder);
+          history_signal_.notify();
+        });
     register_leader_handler<control::ListTenantTerms>(
         admin, [this](const auto&, const auto& responder) { responder.send_reply({state_.list_terms()}); });
     const auto queue_change = [this](auto request, auto responder) {
@@ -427,8 +438,16 @@ class ControllerProcess final : public Controller {
                                                       storage.store_report(request.node, std::move(request.report));
                                                       responder.send_reply({storage.get_schedule()});
                                                     });
-    register_leader_handler<control::GetTenantCredit>(rpc::Access::kAdmin, [this](auto request, auto responder) {
-      scope_.spawn(forward_credit_query(client_, get_map(), request, responder));
+    register_leader_handler<control::GetTenantCredit>(
+        rpc::Access::kClusterOrAdmin, [this](auto request, auto responder) {
+          scope_.spawn(forward_credit_query(client_, get_map(), request, responder));
+        });
+    register_leader_handler<control::GetTenantOverview>(rpc::Access::kCluster, [this](auto request, auto responder) {
+      const Tenant* tenant = state_.get_tenants().find_by_id(request.tenant);
+      ActivityMonitor& activity = get_leader().get_activity();
+      if (tenant == nullptr) return responder.send_error(absl::PermissionDeniedError("the tenant does not exist"));
+      if (!activity.is_activity_measured()) return responder.send_error(make_unmeasured_error());
+      responder.send_reply(activity.make_tenant_overview(*tenant, runtime_.now()));
     });
     // Followers forward their dashboards' requests with the cluster secret.
     register_leader_handler<control::GetOverview>(

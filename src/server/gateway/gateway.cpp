@@ -49,6 +49,7 @@ class ObjectGateway final : public Gateway {
   [[nodiscard]] bool has_requests() const override { return native_server_.has_requests(); }
   ObjectService& get_objects() override { return objects_; }
   [[nodiscard]] const TenantClient& get_tenants() const override { return tenants_; }
+  ControllerLink& get_controller_link() override { return maps_.get_controller_link(); }
   [[nodiscard]] GatewayUsage get_usage() const override { return objects_.get_usage(); }
 
   void start_usage_reports() override {

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "control/client/controller_link.h"
 #include "control/client/tenant_client.h"
 #include "scheduling/policy/policy.h"
 #include "server/gateway/gateway_config.h"
@@ -29,6 +30,7 @@ class Gateway {
 
   virtual ObjectService& get_objects() = 0;
   [[nodiscard]] virtual const TenantClient& get_tenants() const = 0;
+  virtual ControllerLink& get_controller_link() = 0;
 
   // Starts the reports behind `tierq top`, the tenants' metrics, and the status of the CPUs and the network. A
   // simulation omits them unless it examines them (journal/089-usage-reports.md).

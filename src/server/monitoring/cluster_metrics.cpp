@@ -79,6 +79,29 @@ void describe_space(const Overview& overview, MetricSet& metrics) {
   }
 }
 
+void describe_traffic_classes(const Overview& overview, MetricSet& metrics) {
+  const auto reservation = metrics.add_gauge("traffic_class_reservation_units_per_second", "Its part of the tenant's.");
+  const auto limit = metrics.add_gauge("traffic_class_limit_units_per_second", "The maximum rate, if there is one.");
+  const auto weight = metrics.add_gauge("traffic_class_weight", "The share of the tenant's other service.");
+  const auto service =
+      metrics.add_counter("traffic_class_served_units_total", "The prices of the completed operations.");
+  const auto operations = metrics.add_counter("traffic_class_operations_total", "Completed operations.");
+  const auto latency = metrics.add_counter("traffic_class_latency_seconds_total", "The sum of their latencies.");
+  const auto busy = metrics.add_counter("traffic_class_busy_replies_total", "Operations that admission refused.");
+  for (const TenantOverview& tenant : overview.tenants) {
+    for (const ClassOverview& entry : list_class_overviews(tenant.policy, tenant.activity, tenant.totals)) {
+      const Labels labels = {make_label("tenant", tenant.name)[0], {"traffic_class", entry.name}};
+      reservation.add_value(entry.policy.reservation, labels);
+      if (entry.policy.limit) limit.add_value(*entry.policy.limit, labels);
+      weight.add_value(entry.policy.weight, labels);
+      service.add_value(entry.totals.service, labels);
+      operations.add_value(entry.totals.completed_count, labels);
+      latency.add_value(entry.totals.latency_seconds, labels);
+      busy.add_value(entry.totals.busy_count, labels);
+    }
+  }
+}
+
 }  // namespace
 
 std::string format_cluster_metrics(const Result<Overview>& overview, bool is_ready) {
@@ -137,6 +160,7 @@ std::string format_tenant_metrics(const Result<Overview>& overview) {
     if (cause != ThrottleCause::kNone)
       throttled.add_value(1, {labels[0], {"cause", std::string(get_cause_name(cause))}});
   }
+  describe_traffic_classes(*overview, metrics);
   return metrics.take_text();
 }
 

@@ -34,13 +34,16 @@ Json describe_values(const std::array<std::string_view, kSize>& names, const std
   return result;
 }
 
-Json describe_tenant(const TenantOverview& tenant) {
-  Json result = {{"name", tenant.name},
-                 {"tier", get_tier_name(tenant.policy.tier)},
-                 {"reservation", tenant.policy.reservation},
-                 {"weight", tenant.policy.weight},
-                 {"limit", tenant.policy.limit ? Json(*tenant.policy.limit) : Json()}};
-  result.update(describe_activity(tenant));
+Json describe_class(const ClassOverview& entry) {
+  const ClassAmounts& rates = entry.rates;
+  Json result = describe_rates(entry.name, entry.policy);
+  result["activity"] = {
+      {"units_per_second", round_number(rates.service)},
+      {"operations_per_second", round_number(rates.completed_count)},
+      {"busy_replies_per_second", round_number(rates.busy_count)},
+      {"queued", std::llround(rates.queued_count)},
+      {"mean_seconds",
+       rates.completed_count > 0 ? Json(round_number(rates.latency_seconds / rates.completed_count)) : Json()}};
   return result;
 }
 
@@ -97,9 +100,23 @@ Json describe_list(const std::vector<T>& elements, Json (*describe)(const T&)) {
 
 }  // namespace
 
+Json describe_rates(const std::string& name, const TenantPolicy& rates) {
+  return {{"name", name},
+          {"reservation", rates.reservation},
+          {"weight", rates.weight},
+          {"limit", to_json_or_null(rates.limit)}};
+}
+
+Json describe_tenant_overview(const TenantOverview& tenant) {
+  Json result = {{"name", tenant.name}, {"tier", get_tier_name(tenant.policy.tier)}};
+  result.update(describe_rates(tenant.name, tenant.policy));
+  result.update(describe_activity(tenant));
+  return result;
+}
+
 std::string_view get_cause_name(ThrottleCause cause) {
-  constexpr std::array<std::string_view, 8> kNames = {"none",        "spare_capacity", "cpu",  "memory",
-                                                      "connections", "limit",          "shed", "below_reservation"};
+  constexpr std::array<std::string_view, 9> kNames = {
+      "none", "spare_capacity", "cpu", "memory", "connections", "limit", "shed", "below_reservation", "class_limit"};
   return kNames.at(static_cast<std::size_t>(cause));
 }
 
@@ -135,6 +152,8 @@ std::string explain_throttling(const TenantOverview& tenant) {
       return fmt::format(
           "Requests wait for tokens of the limit of {:.8g} units/s. Raise --limit, or --burst for short peaks.",
           policy.limit.value_or(0));
+    case ThrottleCause::kClassLimit:
+      return "Requests wait for the limit of their traffic class. Raise that class's --limit.";
     case ThrottleCause::kShed:
       return fmt::format("The cluster is degraded and sheds {}. Restore capacity, or lower other reservations.",
                          rate < policy.reservation ? fmt::format("{} reservations", get_tier_name(policy.tier))
@@ -163,6 +182,7 @@ Json describe_activity(const TenantOverview& tenant) {
             {"mean_seconds", describe_latency(activity.mean_latency)},
             {"max_seconds", describe_latency(activity.max_latency)},
             {"gateways", activity.gateway_count}}},
+          {"classes", describe_list(list_class_overviews(tenant.policy, activity, tenant.totals), describe_class)},
           {"storage", describe_storage(tenant.storage)},
           {"throttle", {{"cause", get_cause_name(tenant.cause)}, {"explanation", explain_throttling(tenant)}}}};
 }
@@ -182,7 +202,7 @@ Json describe_overview(const Overview& overview) {
                  {"repaired_bytes", overview.repaired_bytes},
                  {"matching_tenants", overview.matching_tenant_count},
                  {"throttled_tenants", overview.throttled_tenant_count},
-                 {"tenants", describe_list(overview.tenants, describe_tenant)}};
+                 {"tenants", describe_list(overview.tenants, describe_tenant_overview)}};
   if (!overview.history.empty()) {
     result["nodes"] = describe_list(overview.nodes, describe_node);
     result["history"] = describe_history(overview.history);

@@ -43,6 +43,10 @@ Task<Result<Response>> upload_part_copy(Operation& operation);
 Task<Result<Response>> list_parts(Operation& operation);
 Task<Result<Response>> abort_multipart_upload(Operation& operation);
 
+// report_handler.cpp. GetObject and HeadObject in `kReportBucket`, which is no valid name of a real bucket.
+inline constexpr std::string_view kReportBucket = "_tierq";
+Task<Result<Response>> get_tenant_report(Operation& operation);
+
 // complete_upload.cpp
 Task<Result<Response>> complete_multipart_upload(Operation& operation);
 

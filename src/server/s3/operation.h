@@ -1,5 +1,6 @@
 #pragma once
 
+#include "server/gateway/tenant_reporter.h"
 #include "server/s3/auth/authenticator.h"
 #include "server/s3/bucket/bucket_cache.h"
 #include "server/s3/multipart/part_collector.h"
@@ -62,6 +63,7 @@ struct Operation {
   BucketCache& buckets;
   PartCollector& collector;
   TenantStore store;
+  TenantReporter* reporter = nullptr;
 };
 
 using OperationHandler = Task<Result<Response>>(Operation&);

@@ -157,7 +157,7 @@ Result<OperationHandler*> route_request(const Request& request) {
     return make_error(kNotImplemented,
                       fmt::format("{} with this value of the header field {} is not supported", method, field.name));
   }
-  return route->handler;
+  return route->handler == get_object && name.bucket == kReportBucket ? get_tenant_report : route->handler;
 }
 
 }  // namespace tierq::s3

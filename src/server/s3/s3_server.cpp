@@ -10,18 +10,19 @@
 namespace tierq {
 namespace {
 
-s3::ServiceOptions make_service_options(const S3Config& config, const Gateway& gateway) {
+s3::ServiceOptions make_service_options(const S3Config& config, const Gateway& gateway, TenantReporter* reporter) {
   s3::ServiceOptions options{.domains = {s3::normalize_host(config.listen_address)},
                              .list_tenants = [&gateway] { return gateway.get_tenants().list_tenant_ids(); }};
+  options.reporter = reporter;
   for (const std::string& domain : config.domains) options.domains.push_back(s3::normalize_host(domain));
   return options;
 }
 
 class HttpS3Server final : public S3Server {
  public:
-  HttpS3Server(const S3Config& config, Runtime& runtime, Gateway& gateway)
+  HttpS3Server(const S3Config& config, Runtime& runtime, Gateway& gateway, TenantReporter* reporter)
       : service_(runtime, gateway.get_objects(), s3::make_tenant_lookup(gateway),
-                 make_service_options(config, gateway)) {}
+                 make_service_options(config, gateway, reporter)) {}
 
   Status listen(const S3Config& config, RealRuntime& runtime, ResourceScheduler& resources) {
     Result<std::unique_ptr<http::Server>> server = http::Server::start(config, runtime, service_, &resources);
@@ -49,8 +50,9 @@ s3::TenantLookup s3::make_tenant_lookup(Gateway& gateway) {
   };
 }
 
-Result<std::unique_ptr<S3Server>> S3Server::start(const S3Config& config, RealRuntime& runtime, Gateway& gateway) {
-  auto server = std::make_unique<HttpS3Server>(config, runtime, gateway);
+Result<std::unique_ptr<S3Server>> S3Server::start(const S3Config& config, RealRuntime& runtime, Gateway& gateway,
+                                                  TenantReporter* reporter) {
+  auto server = std::make_unique<HttpS3Server>(config, runtime, gateway, reporter);
   if (Status status = server->listen(config, runtime, gateway.get_objects().get_resources()); !status.ok())
     return status;
   return server;

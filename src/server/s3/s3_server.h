@@ -11,6 +11,7 @@ namespace tierq {
 
 class Gateway;
 class RealRuntime;
+class TenantReporter;
 
 namespace s3 {
 
@@ -22,8 +23,10 @@ TenantLookup make_tenant_lookup(Gateway& gateway);
 // Serves the S3 API until it is destroyed. Destruction cancels the requests in progress.
 class S3Server {
  public:
-  // `runtime` and `gateway` outlive the server. Fails if the address cannot be bound or a TLS file cannot be loaded.
-  static Result<std::unique_ptr<S3Server>> start(const S3Config& config, RealRuntime& runtime, Gateway& gateway);
+  // `runtime`, `gateway` and `reporter` outlive the server. Fails if the address cannot be bound or a TLS file cannot
+  // be loaded.
+  static Result<std::unique_ptr<S3Server>> start(const S3Config& config, RealRuntime& runtime, Gateway& gateway,
+                                                 TenantReporter* reporter = nullptr);
 
   virtual ~S3Server() = default;
 

@@ -105,6 +105,7 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
                       *identity, digests_,   md5_batcher_,
                       buckets_,  collector_, TenantStore(runtime_, objects_, identity->tenant)};
   if (Status status = authorize_operation(operation, *handler); !status.ok()) co_return status;
+  operation.reporter = reporter_;
   operation.store.set_options(*options);
   operation.store.set_traffic_class(identity->traffic_class);
   operation.store.set_wait(&wait);

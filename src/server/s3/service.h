@@ -1,5 +1,6 @@
 #pragma once
 
+#include "server/gateway/tenant_reporter.h"
 #include "server/s3/auth/authenticator.h"
 #include "server/s3/bucket/bucket_cache.h"
 #include "server/s3/multipart/manifest_verifier.h"
@@ -14,6 +15,7 @@ class ResponseHeartbeat;
 struct ServiceOptions {
   std::vector<std::string> domains;  // Normalized; see `find_host_bucket`.
   PartCollector::TenantLister list_tenants;
+  TenantReporter* reporter = nullptr;  // Outlives the service.
 };
 
 // The S3 API over an object service. It does no I/O of its own, so it runs on either runtime.
@@ -24,6 +26,7 @@ class Service final : public http::Handler {
       : runtime_(runtime),
         objects_(objects),
         domains_(std::move(options.domains)),
+        reporter_(options.reporter),
         authenticator_(digests_, std::move(find_tenant)),
         collector_(runtime, objects, buckets_, std::move(options.list_tenants)) {}
 
@@ -40,6 +43,7 @@ class Service final : public http::Handler {
   Runtime& runtime_;
   ObjectService& objects_;
   std::vector<std::string> domains_;
+  TenantReporter* reporter_;
   DigestFactory digests_;
   Md5Batcher md5_batcher_{runtime_};
   Authenticator authenticator_;

@@ -12,6 +12,22 @@ Result<Scenario> parse_with_header(const std::string& text) {
   return parse_scenario("duration = \"60s\"\n[cluster]\nnodes = 12\n" + text, "test.toml");
 }
 
+TEST(ScenarioParser, ReadsTrafficClassesAsGroupsWithAnOwner) {
+  const auto parse_classes = [](const std::string& text) {
+    return parse_with_header("[[tenants]]\nname = 'web'\ncount = 2\nreservation = 400\n[[tenants.classes]]\n" + text);
+  };
+  const Scenario scenario = parse_classes("name = 'ui'\nreservation = '25%'\nlimit = 300\nload = 50\n").value();
+  ASSERT_EQ(scenario.groups.size(), 2);
+  EXPECT_EQ(scenario.groups[1].owner_index, 0);
+  EXPECT_EQ(scenario.groups[1].count, 2);
+  EXPECT_EQ(scenario.groups[1].load, 50);
+  EXPECT_EQ(scenario.groups[1].policy, (TenantPolicy{.reservation = 100, .limit = 300}));
+  const auto get_error = [&](const std::string& text) { return get_message(parse_classes(text).status()); };
+  EXPECT_THAT(get_error("name = 'ui'\nreservation = 500\n"), HasSubstr("test.toml:9: "));
+  EXPECT_THAT(get_error("name = 'default'\n"), HasSubstr("expected a name other than"));
+  EXPECT_THAT(get_error("name = 'ui'\nlist_fraction = 0.1\n"), HasSubstr("cannot list"));
+}
+
 TEST(ScenarioParser, ReadsEveryKey) {
   const auto scenario = parse_with_header(R"(disks_per_node = 10
 gateways = 3

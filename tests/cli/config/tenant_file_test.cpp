@@ -27,6 +27,14 @@ TEST(TenantFileTest, CompletesEveryPolicyFromTheDefaults) {
   EXPECT_EQ(tenants->at(2).policy, (TenantPolicy{.tier = Tier::kBronze, .reservation = 20, .limit = 30, .burst = 5s}));
 }
 
+TEST(TenantFileTest, ReadsTrafficClasses) {
+  const std::string head = "[[tenant]]\nname = 'web'\nreservation = 100\n[[tenant.class]]\nname = 'ui'\n";
+  EXPECT_THAT(parse_text(head + "reservation = '50%'\nweight = 2\nlimit = 80\n").value().at(0).policy.classes,
+              testing::ElementsAre(TrafficClass{"ui", {0.5, true}, 2, ClassRate{80}}));
+  EXPECT_THAT(get_error(head + "reservation = 101\n"), HasSubstr("above the tenant's reservation of 100"));
+  EXPECT_THAT(get_error(head + "[[tenant.class]]\nname = 'ui'\n"), HasSubstr("another class"));
+}
+
 TEST(TenantFileTest, AnUnchangedPercentageFollowsTheInstalledCapacityButNoOutage) {
   TenantFileBaseline baseline;
   baseline.tenants["web"] = {

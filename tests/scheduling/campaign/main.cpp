@@ -29,6 +29,7 @@ struct Options {
   int timeline_tick_count = 0;
   bool skips_large_seeds = false;
   bool uses_devices = false;
+  bool draws_classes = false;
   bool is_verbose = false;
   bool uses_expected_failures = false;
 };
@@ -64,7 +65,8 @@ std::string generate_device_table(const std::string& scenario_text, std::uint64_
 std::string generate_scenario(const Options& options, std::uint64_t seed) {
   const std::string text =
       options.profile == "stress" ? generate_stress_scenario(seed) : generate_realistic_scenario(seed);
-  return options.uses_devices ? text + generate_device_table(text, seed) : text;
+  return (options.draws_classes ? add_random_classes(text, seed) : text) +
+         (options.uses_devices ? generate_device_table(text, seed) : "");
 }
 
 std::vector<std::uint64_t> list_seeds(const Options& options) {
@@ -192,8 +194,10 @@ int main(int argc, char** argv) {
                "Skip the multiples of 10, whose realistic scenarios have 200-500 disks");
   app.add_flag("--devices", options.uses_devices,
                "Replace the modeled disks by devices with a random jitter and sync time");
+  app.add_flag("--classes", options.draws_classes,
+               "Divide the load of some tenant groups among random traffic classes");
   app.add_option("--scenario", options.scenario_path, "Run this scenario file instead of a seed")
-      ->excludes("--devices", "--profile", "--first-seed", "--count", "--seeds");
+      ->excludes("--devices", "--classes", "--profile", "--first-seed", "--count", "--seeds");
   app.add_option("--timeline", options.timeline_tick_count,
                  "Print each run's service by tenant group, in steps of this many times 100 ms")
       ->check(CLI::PositiveNumber);
@@ -201,7 +205,7 @@ int main(int argc, char** argv) {
   app.add_flag("--verbose", options.is_verbose, "Also print the seeds that break no promise");
   app.add_flag("--expected-failures", options.uses_expected_failures,
                "Pass only if the broken promises and margins match tests/scheduling/expected_failures/list.txt")
-      ->excludes("--devices");
+      ->excludes("--devices", "--classes");
   app.add_flag("--print", print_only, "Print the first seed's scenario file for `tierq bench`, and run nothing");
   CLI11_PARSE(app, argc, argv);
   if (print_only) {

@@ -14,6 +14,10 @@ std::string generate_stress_scenario(std::uint64_t seed);
 // seeds reserve over 70% of the capacity.
 std::string generate_realistic_scenario(std::uint64_t seed);
 
+// Gives some tenant groups of the scenario file `text` one to three traffic classes with loads of their own. It draws
+// from a separate stream, and changes nothing else.
+std::string add_random_classes(std::string text, std::uint64_t seed);
+
 // Whether the realistic scenario of `seed` has 300-1,500 tenants on 200-500 disks.
 constexpr bool is_large_seed(std::uint64_t seed) { return seed % 10 == 0; }
 

@@ -10,3 +10,6 @@ endforeach()
 
 set_source_files_properties(request/service_model_test.cpp PROPERTIES COMPILE_DEFINITIONS
                             SERVICE_MODEL_PATH="${CMAKE_CURRENT_SOURCE_DIR}/request/service_model.txt")
+
+add_test(NAME S3Client.tenant COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/client_test.sh $<TARGET_FILE:tierq> tenant http)
+set_tests_properties(S3Client.tenant PROPERTIES LABELS s3_client PROCESSORS 2)

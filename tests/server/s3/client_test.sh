@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Drives a real S3 client against a local cluster.
-# Usage: client_test.sh TIERQ_PROGRAM aws|boto3|rclone|s3cmd http|https
+# Usage: client_test.sh TIERQ_PROGRAM aws|boto3|rclone|s3cmd|tenant http|https
 # CLIENT_DIRECTORY selects the clients' installation (default: /usr/bin).
 set -euo pipefail
 
@@ -139,6 +139,8 @@ check_checksum_trailers() {
 }
 
 test_boto3() { "$client_directory/python3" -B "$script_directory/boto3_test.py"; }
+
+test_tenant() { TIERQ=$tierq AWS=$client_directory/aws "$client_directory/python3" -B "$script_directory/tenant_test.py"; }
 
 test_rclone() {
   printf '[store]\ntype = s3\nprovider = Other\nendpoint = %s\naccess_key_id = %s\nsecret_access_key = %s\n' \

@@ -142,11 +142,12 @@ bool RateLimitClient::check_resume(TenantId tenant) {
   return sessions_[get_shard_index(tenant, sessions_.size())].check_resume(runtime_.now());
 }
 
-bool RateLimitClient::try_charge_limit_share(TenantId tenant, Cost price, double share) {
+bool RateLimitClient::try_charge_limit_share(TenantId tenant, Cost price, double share, bool overtakes) {
   Entry* entry = find_limited_entry(tenant);
   if (entry == nullptr) return !check_resume(tenant);
   entry->share = share;
-  return entry->replies.empty() && charge_limit_share(tenant, *entry, price);
+  return (overtakes ? entry->overtaking_count == 0 : entry->replies.empty()) &&
+         charge_limit_share(tenant, *entry, price);
 }
 
 bool RateLimitClient::charge_limit_share(TenantId tenant, Entry& entry, Cost price) {
@@ -190,10 +191,10 @@ void RateLimitClient::record_sent_replies() {
   if (!unsent_replies_.empty()) reply_timer_.start_at(now + kSendDelay);
 }
 
-Task<bool> RateLimitClient::wait_in_queue(const Entry& entry, WaitQueue& queue, TimePoint deadline,
-                                          std::function<bool()> try_proceed) {
+Task<bool> RateLimitClient::wait_in_queue(const Entry& entry, WaitQueue& queue, WaitQueue::iterator next,
+                                          TimePoint deadline, std::function<bool()> try_proceed) {
   Signal signal(runtime_);
-  const auto position = queue.insert(queue.end(), &signal);
+  const auto position = queue.insert(next, &signal);
   const absl::Cleanup leave_queue = [&] {
     queue.erase(position);
     notify_first(queue);
@@ -211,14 +212,18 @@ Task<bool> RateLimitClient::wait_in_queue(const Entry& entry, WaitQueue& queue, 
   co_return true;
 }
 
-Task<bool> RateLimitClient::wait_for_limit_share(TenantId tenant, Cost price, TimePoint deadline) {
+Task<bool> RateLimitClient::wait_for_limit_share(TenantId tenant, Cost price, TimePoint deadline, bool overtakes) {
   while (find_limited_entry(tenant) == nullptr && runtime_.now() < deadline && check_resume(tenant))
     co_await sleep_until(runtime_, std::min(deadline, runtime_.now() + kRetryDelay));
   if (find_limited_entry(tenant) == nullptr) co_return true;
   const std::shared_ptr<Entry> entry = entries_.at(tenant);
   entry->waiting_price += price;
-  const absl::Cleanup stop_waiting = [&] { entry->waiting_price -= price; };
-  co_return co_await wait_in_queue(*entry, entry->replies, deadline,
+  const auto next = overtakes ? std::next(entry->replies.begin(), entry->overtaking_count++) : entry->replies.end();
+  const absl::Cleanup stop_waiting = [&] {
+    entry->waiting_price -= price;
+    entry->overtaking_count -= overtakes ? 1 : 0;
+  };
+  co_return co_await wait_in_queue(*entry, entry->replies, next, deadline,
                                    [&] { return charge_limit_share(tenant, *entry, price); });
 }
 
@@ -240,7 +245,7 @@ bool RateLimitClient::is_exhausted(TenantId tenant, TimePoint deadline) {
 Task<bool> RateLimitClient::wait_for_admission(TenantId tenant, TimePoint deadline, TimePoint refusal_time) {
   if (find_limited_entry(tenant) == nullptr) co_return true;
   const std::shared_ptr<Entry> entry = entries_.at(tenant);
-  co_return co_await wait_in_queue(*entry, entry->admissions, refusal_time,
+  co_return co_await wait_in_queue(*entry, entry->admissions, entry->admissions.end(), refusal_time,
                                    [&] { return !lacks_limit_share(*entry, deadline); });
 }
 

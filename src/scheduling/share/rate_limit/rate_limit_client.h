@@ -33,11 +33,12 @@ class RateLimitClient {
   [[nodiscard]] std::uint32_t get_gateway_count() const { return sessions_.front().get_gateway_count(); }
 
   // Counts a completion if the claim has room for it. The reply must follow without a suspension. `share` is this
-  // gateway's part of the tenant's load, or 0 if the tenant uses about all of its limit.
-  bool try_charge_limit_share(TenantId tenant, Cost price, double share);
+  // gateway's part of the tenant's load, or 0 if the tenant uses about all of its limit. A reply that
+  // `overtakes` waits only behind others that do.
+  bool try_charge_limit_share(TenantId tenant, Cost price, double share, bool overtakes = false);
 
   // The same after the earlier waiters. Yields false at `deadline`.
-  Task<bool> wait_for_limit_share(TenantId tenant, Cost price, TimePoint deadline);
+  Task<bool> wait_for_limit_share(TenantId tenant, Cost price, TimePoint deadline, bool overtakes = false);
 
   // Call directly after one of these has succeeded. The reply then follows the destruction of the result instead.
   [[nodiscard]] std::shared_ptr<void> defer_reply(TenantId tenant);
@@ -67,6 +68,7 @@ class RateLimitClient {
     Duration reply_margin{};
     Cost reserved_price{};  // What the reservation may complete in one window.
     WaitQueue replies;
+    std::ptrdiff_t overtaking_count = 0;  // They are the first of `replies`.
     WaitQueue admissions;
     Cost waiting_price{};  // Of `replies`.
     Cost pending_price{};
@@ -95,7 +97,8 @@ class RateLimitClient {
   void add_unsent_reply(TenantId tenant, LimitShare amount);
   void record_sent_replies();
   [[nodiscard]] bool lacks_limit_share(const Entry& entry, TimePoint deadline) const;
-  Task<bool> wait_in_queue(const Entry& entry, WaitQueue& queue, TimePoint deadline, std::function<bool()> try_proceed);
+  Task<bool> wait_in_queue(const Entry& entry, WaitQueue& queue, WaitQueue::iterator next, TimePoint deadline,
+                           std::function<bool()> try_proceed);
   void notify_waiters(TenantId tenant);
   void set_headroom(Entry& entry, TimePoint now) const;
   void scan_tenants();

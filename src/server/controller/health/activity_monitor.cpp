@@ -150,7 +150,7 @@ HistorySample ActivityMonitor::sample_nodes() {
   return cluster;
 }
 
-Overview ActivityMonitor::make_overview(const OverviewQuery& query, TimePoint now) {
+void ActivityMonitor::update_summaries(TimePoint now) {
   take_sample(now);
   if (now >= status_expiry_) {
     status_ = make_status();
@@ -161,6 +161,33 @@ Overview ActivityMonitor::make_overview(const OverviewQuery& query, TimePoint no
     tenants_ = usage_.summarize_tenants();
     usage_expiry_ = now + usage_.get_report_interval() / 2;
   }
+}
+
+const TenantActivity& ActivityMonitor::get_activity(TenantId tenant) const {
+  static const TenantActivity kIdleActivity;
+  const auto entry = tenants_.find(tenant);
+  return entry == tenants_.end() ? kIdleActivity : entry->second;
+}
+
+// `total` is the cluster's usage.
+TenantOverview ActivityMonitor::describe_tenant(const Tenant& tenant, const std::optional<StorageUsage>& total) const {
+  const TenantActivity& activity = get_activity(tenant.id);
+  return {tenant.name,
+          tenant.policy,
+          activity,
+          find_throttle_cause(tenant.policy, activity, usage_.get_window(), status_),
+          usage_.get_totals(tenant.id),
+          total ? std::optional(health_.get_storage().estimate_tenant_usage(tenant.id, *total)) : std::nullopt,
+          state_.get_terms(tenant.id).quota_bytes};
+}
+
+control::GetTenantOverview::Reply ActivityMonitor::make_tenant_overview(const Tenant& tenant, TimePoint now) {
+  update_summaries(now);
+  return {describe_tenant(tenant, status_.storage), usage_.get_window()};
+}
+
+Overview ActivityMonitor::make_overview(const OverviewQuery& query, TimePoint now) {
+  update_summaries(now);
   Overview overview{.status = status_,
                     .window = usage_.get_window(),
                     .report_interval = usage_.get_report_interval(),
@@ -176,12 +203,10 @@ Overview ActivityMonitor::make_overview(const OverviewQuery& query, TimePoint no
 }
 
 void ActivityMonitor::describe_tenants(const OverviewQuery& query, Overview& overview) const {
-  const TenantActivity idle;
   std::vector<TenantRow> rows;
   for (const auto& [id, tenant] : state_.get_tenants().get_tenants()) {
     if (tenant.name.find(query.name_filter) == std::string::npos) continue;
-    const auto entry = tenants_.find(id);
-    const TenantActivity& activity = entry == tenants_.end() ? idle : entry->second;
+    const TenantActivity& activity = get_activity(id);
     rows.push_back({&tenant, &activity, find_throttle_cause(tenant.policy, activity, overview.window, status_)});
     if (rows.back().cause != ThrottleCause::kNone) ++overview.throttled_tenant_count;
   }
@@ -195,13 +220,8 @@ void ActivityMonitor::describe_tenants(const OverviewQuery& query, Overview& ove
   });
   rows.erase(end, rows.end());
   overview.tenants.reserve(rows.size());
-  const StorageTable& storage = health_.get_storage();
-  const std::optional<StorageUsage> total = storage.estimate_cluster_usage();
-  for (const auto& [tenant, activity, cause] : rows) {
-    overview.tenants.push_back({tenant->name, tenant->policy, *activity, cause, usage_.get_totals(tenant->id),
-                                total ? std::optional(storage.estimate_tenant_usage(tenant->id, *total)) : std::nullopt,
-                                state_.get_terms(tenant->id).quota_bytes});
-  }
+  const std::optional<StorageUsage> total = health_.get_storage().estimate_cluster_usage();
+  for (const TenantRow& row : rows) overview.tenants.push_back(describe_tenant(*row.tenant, total));
 }
 
 void ActivityMonitor::describe_nodes(Overview& overview) const {

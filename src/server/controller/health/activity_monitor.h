@@ -27,6 +27,7 @@ class ActivityMonitor {
   // Both leave the status's `leader_address` and `ignored_settings` empty.
   [[nodiscard]] ClusterStatus make_status() const;
   Overview make_overview(const OverviewQuery& query, TimePoint now);
+  control::GetTenantOverview::Reply make_tenant_overview(const Tenant& tenant, TimePoint now);
 
  private:
   struct NodeSample {
@@ -38,6 +39,9 @@ class ActivityMonitor {
 
   // Returns the sample of the cluster, without its traffic.
   HistorySample sample_nodes();
+  void update_summaries(TimePoint now);
+  [[nodiscard]] const TenantActivity& get_activity(TenantId tenant) const;
+  [[nodiscard]] TenantOverview describe_tenant(const Tenant& tenant, const std::optional<StorageUsage>& total) const;
   void describe_tenants(const OverviewQuery& query, Overview& overview) const;
   void describe_nodes(Overview& overview) const;
   void describe_disks(NodeOverview& node) const;

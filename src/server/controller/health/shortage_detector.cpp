@@ -3,6 +3,7 @@
 #include "control/placement/filled_fraction.h"
 #include "control/placement/group_quorum.h"
 #include "control/placement/price.h"
+#include "server/controller/tenants/owed_rate.h"
 #include "tierq/qos/tags.h"
 
 namespace tierq {
@@ -83,7 +84,7 @@ std::size_t ShortageDetector::count_unserved_tiers(const UsageTable& usage, doub
     const Tenant* tenant = state_.get_tenants().find_by_id(id);
     if (tenant == nullptr) continue;
     const auto tier = static_cast<std::size_t>(tenant->policy.tier);
-    const double rate = tenant->policy.reservation * shedding.fitting_fractions[tier];
+    const double rate = get_owed_rate(tenant->policy) * shedding.fitting_fractions[tier];
     Duration time_below_rate = Duration::max();
     if (const auto earlier = earlier_times.find(id); peak_rates[id] >= rate || earlier != earlier_times.end()) {
       full_rate_times_[id] = peak_rates[id] >= rate ? now : earlier->second;

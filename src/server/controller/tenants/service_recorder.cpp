@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "control/placement/price.h"
+#include "server/controller/tenants/owed_rate.h"
 
 namespace tierq {
 namespace {
@@ -111,7 +112,7 @@ void ServiceRecorder::judge_window(TenantId tenant, TimeRange range, double page
     double limit = 0;
     policies_.visit_policies(tenant, step.end - step.length - kPropagationTime, step.end,
                              [&](const TenantPolicy& policy) {
-                               reservation = std::min(reservation, policy.reservation);
+                               reservation = std::min(reservation, get_owed_rate(policy));
                                limit = std::max<double>(limit, policy.limit.value_or(INFINITY));
                                burst_units = std::max(burst_units, get_burst_units(policy, map_.disk_profile));
                              });

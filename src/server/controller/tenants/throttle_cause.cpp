@@ -1,6 +1,7 @@
 #include "server/controller/tenants/throttle_cause.h"
 
 #include "control/placement/price.h"
+#include "server/controller/tenants/owed_rate.h"
 
 namespace tierq {
 namespace {
@@ -32,13 +33,19 @@ ThrottleCause find_throttle_cause(const TenantPolicy& policy, const TenantActivi
   const double stripe_rate =
       to_io_units(status.disk_profile, get_max_stripe_price(status.disk_profile)) / to_seconds(window);
   if (activity.backlog_fraction >= kMinBackloggedFraction &&
-      activity.service_rate + stripe_rate < kMinReservedFraction * policy.reservation) {
+      activity.service_rate + stripe_rate < kMinReservedFraction * get_owed_rate(policy)) {
     const bool is_tier_shed = is_shed(status, kIoClassNames[static_cast<std::size_t>(policy.tier)]);
     return is_tier_shed ? ThrottleCause::kShed : ThrottleCause::kBelowReservation;
   }
   // Requests that wait for the limit hold memory and connections, so the limit is the first cause.
   const double wait_fraction = std::max(activity.backlog_fraction, has_shortage ? *shortage : 0);
   if (policy.limit && activity.limit_fraction >= wait_fraction / 2) return ThrottleCause::kLimit;
+  for (const ClassOverview& entry : list_class_overviews(policy, activity, {})) {
+    if (entry.policy.limit && entry.rates.service > 0 &&
+        entry.rates.service + stripe_rate >= kMinReservedFraction * *entry.policy.limit) {
+      return ThrottleCause::kClassLimit;
+    }
+  }
   if (has_shortage) {
     constexpr std::array kCauses{ThrottleCause::kCpu, ThrottleCause::kMemory, ThrottleCause::kConnections};
     return kCauses.at(shortage - activity.shortage_fractions.begin());

@@ -29,6 +29,19 @@ void describe_latencies(const GatewayUsage& usage, std::size_t begin, std::size_
   traffic.write_latency = estimate_quantiles(writes);
 }
 
+// Adds the classes of `usage` to `sums`, times `factor`. Their queues count only in the latest report.
+void add_classes(const TenantUsage& usage, const DiskProfile& profile, double factor, bool is_latest,
+                 std::vector<ClassAmounts>& sums) {
+  if (sums.size() < usage.classes.size()) sums.resize(usage.classes.size());
+  for (std::size_t index = 0; index < usage.classes.size(); ++index) {
+    const ClassUsage& part = usage.classes[index];
+    sums[index].add_scaled({to_io_units(profile, part.service), static_cast<double>(part.completed_count),
+                            static_cast<double>(part.busy_count), to_seconds(part.latency_sum)},
+                           factor);
+    if (is_latest) sums[index].queued_count += part.queued_count;
+  }
+}
+
 }  // namespace
 
 void UsageTable::store_report(ReporterId reporter, UsageReport report, TimePoint now) {
@@ -38,6 +51,7 @@ void UsageTable::store_report(ReporterId reporter, UsageReport report, TimePoint
     totals.completed_count += usage.completed_count;
     totals.busy_count += usage.busy_count;
     totals.latency_seconds += to_seconds(usage.latency_sum);
+    add_classes(usage, profile_, 1, /*is_latest=*/false, totals.classes);
   }
   if (report.duration >= control::kMinReportInterval / 2) add_to_window(reporter, std::move(report));
   // The next report may be sent up to half an interval late.
@@ -131,6 +145,7 @@ absl::flat_hash_map<TenantId, TenantActivity> UsageTable::summarize_tenants() co
         activity.unserved_rate += to_io_units(profile_, usage.unserved_cost) / seconds;
         activity.busy_rate += usage.busy_count / seconds;
         if (&report == &gateway.reports.back()) activity.queued_count += usage.queued_count;
+        add_classes(usage, profile_, 1 / seconds, &report == &gateway.reports.back(), activity.classes);
         activity.max_latency = std::max(activity.max_latency, usage.max_latency);
         sum.latency_rate += to_seconds(usage.latency_sum) / seconds;
         sum.backlog_time += usage.backlog_time;

@@ -74,7 +74,7 @@ Task<std::vector<OverdueCollection>> ObjectStore::take_overdue_collections() {
 
 Status ObjectStore::check_queue_space(TenantId tenant, ClassIndex traffic_class) {
   Status status = pipeline_ ? pipeline_->check_queue_space(tenant, traffic_class) : absl::OkStatus();
-  if (!status.ok()) meter_.record_refusal(tenant);
+  if (!status.ok()) meter_.record_refusal(tenant, traffic_class);
   return status;
 }
 
@@ -123,7 +123,7 @@ Result<Requester> ObjectStore::accept_request(RequestContext context, Bytes& key
     if (Status status = check_queue_space(context.tenant, context.traffic_class); !status.ok()) return status;
   } else if (!context.preload && context.is_transfer_start) {
     if (Status status = pipeline_->check_transfer_space(context.tenant, context.traffic_class); !status.ok()) {
-      meter_.record_refusal(context.tenant);
+      meter_.record_refusal(context.tenant, context.traffic_class);
       return status;
     }
   }

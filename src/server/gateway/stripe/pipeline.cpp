@@ -55,8 +55,8 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::acquire_ticket(const Requester& 
   const TenantId tenant = requester.context.tenant;
   const TimePoint start_time = step.is_continuation ? runtime.now() : requester.start_time;
   const bool is_first_wait = requester.context.must_wait && !step.is_continuation;
-  UsageMeter::Probe probe(meter,
-                          {tenant, static_cast<Tier>(requester.io_class), requester.kind, step.price, start_time});
+  UsageMeter::Probe probe(meter, {tenant, static_cast<Tier>(requester.io_class), requester.kind, step.price, start_time,
+                                  requester.context.traffic_class});
   // A read may have looked up its record since the check at its arrival.
   if (is_first_wait && requester.context.is_transfer_start) {
     if (Status status = admission->check_transfer_space(tenant, requester.context.traffic_class); !status.ok()) {
@@ -122,7 +122,7 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::start_request(const Requester& r
   const bool has_turn = co_await wait_for_cpu(requester, step, ticket->get());
   if (RequestWait* wait = requester.context.wait) wait->record_wait(WaitCause::kCpu, start_time, runtime.now());
   if (!has_turn) {
-    meter.record_refusal(requester.context.tenant);
+    meter.record_refusal(requester.context.tenant, requester.context.traffic_class);
     co_return cpu_refusal_;
   }
   if (*ticket) (*ticket)->record_cpu_wait(runtime.now() - start_time);

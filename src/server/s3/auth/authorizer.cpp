@@ -32,6 +32,7 @@ constexpr auto kPermissions = std::to_array<Permission>({
     {get_acl, kRead},
     {list_parts, kRead},
     {list_buckets, kRead},
+    {get_tenant_report, kRead},
     {list_objects_v1, kRead, Target::kListing},
     {list_objects_v2, kRead, Target::kListing},
     {list_object_versions, kRead, Target::kListing},

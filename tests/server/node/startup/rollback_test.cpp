@@ -351,6 +351,49 @@ TEST_F(RollbackTest, NodesThatCannotReadTheirTableDetectARollback) {
   EXPECT_EQ(get_tenant("tenant").value().access_key, new_key);
 }
 
+class AddedKeyRollbackTest : public RollbackTest {
+ protected:
+  // The tenant gets a class and a key, which the returned backup has.
+  Bytes add_key_and_fetch_backup() {
+    const std::vector<TenantChange> changes = {
+        {.action = TenantAction::kSetClass, .name = "tenant", .traffic_class = {.name = "batch", .weight = 3}},
+        {.action = TenantAction::kAddKey, .name = "tenant", .key_scope = {.bucket = "logs", .class_name = "batch"}}};
+    tenant_before_ = run_task(cluster_->get_admin().change_tenants(changes)).value().back();
+    return fetch_backup().value();
+  }
+
+  Tenant tenant_before_;
+};
+
+TEST_F(AddedKeyRollbackTest, TheNodesRestoreKeysAndClasses) {
+  add_key_and_fetch_backup();
+  restore_stopped_cluster({});
+  expect_recovery();
+  EXPECT_EQ(wire::encode(get_tenant("tenant").value()), wire::encode(tenant_before_));
+}
+
+TEST_F(AddedKeyRollbackTest, ABackupRestoresKeysAndClasses) {
+  const Bytes backup = add_key_and_fetch_backup();
+  make_stored_tables_unreadable();
+  restore_stopped_cluster(snapshot_);
+  expect_stopped_cluster();
+  expect_recovery(backup);
+  EXPECT_EQ(wire::encode(get_tenant("tenant").value()), wire::encode(tenant_before_));
+}
+
+TEST_F(AddedKeyRollbackTest, ReplacedKeysIncludeTheAddedOnes) {
+  const Bytes backup = add_key_and_fetch_backup();
+  expect_ok(rotate_keys().status());
+  make_stored_tables_unreadable();
+  restore_stopped_cluster({});
+  expect_ok(run_task(cluster_->get_admin().recover_state(backup, /*allow_missing_nodes=*/false, /*replace_keys=*/true))
+                .status());
+  expect_ok(cluster_->wait_until_serving());
+  const Tenant tenant = get_tenant("tenant").value();
+  EXPECT_TRUE(tenant.added_keys.empty());
+  EXPECT_EQ(tenant.policy, tenant_before_.policy);
+}
+
 TEST_F(RollbackTest, ReplacedKeysEndTheRecoveryOfAnUnreadableTable) {
   const std::string revoked_key = get_tenant("tenant").value().access_key;
   expect_ok(rotate_keys().status());

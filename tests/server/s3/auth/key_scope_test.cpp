@@ -131,6 +131,16 @@ TEST(KeyScopeTest, AllowsAnyOtherOperationOnlyWithinTheScope) {
   }
 }
 
+TEST(KeyScopeTest, AllowsTheTenantsReportsOnlyToAKeyWithoutABucket) {
+  ServiceFixture fixture;
+  for (const char letter : kKeyLetters) {
+    fixture.add_key({letter}, make_scope(letter, fixture.runtime.get_wall_time()));
+    // The fixture has no reporter.
+    EXPECT_EQ(fixture.get_outcome({.method = "GET", .target = "/_tierq/service.json", .access_key = {letter}}),
+              letter == 'a' || letter == 'r' ? "NotImplemented" : "AccessDenied");
+  }
+}
+
 class PrefixKeyTest : public ServiceTest {
  protected:
   void SetUp() override {
