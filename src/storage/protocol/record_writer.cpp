@@ -143,10 +143,8 @@ Task<Status> RecordWriter::run_rounds(Commit& commit) {
       first_vote_time = runtime_.now();
     }
     round = std::make_unique<CommitRound>(maps_, request, votes);
-    if (overlaps_check) {
-      status = co_await check_shards(restore_shards);
-      if (!status.ok()) break;
-    }
+    if (overlaps_check) status = co_await check_shards(restore_shards);
+    if (!status.ok()) break;
     const TimePoint end_time = runtime_.now() + maps_.get_retry_budget().extend_timeout(timeout);
     status = co_await round->collect_votes(kCommitQuorum, std::min(deadline, end_time));
     if (!status.ok() && runtime_.now() >= end_time) {
@@ -160,12 +158,11 @@ Task<Status> RecordWriter::run_rounds(Commit& commit) {
       round.reset();
       co_return make_record_space_status();
     }
-    if (status.ok() && !is_confirmation_next) {
-      status = co_await check_shards(restore_shards);
-      if (!status.ok()) break;
-      if (record.locations.size() > request.record.locations.size())
-        status = absl::UnavailableError("the write lost shards during its commit");
-    }
+    if (!status.ok() || is_confirmation_next) continue;
+    status = co_await check_shards(restore_shards);
+    if (!status.ok()) break;
+    if (record.locations.size() > request.record.locations.size())
+      status = absl::UnavailableError("the write lost shards during its commit");
   } while (!status.ok() && co_await backoff.wait_for_retry());
   co_return status;
 }

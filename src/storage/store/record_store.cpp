@@ -205,7 +205,7 @@ void RecordStore::stage_record(Batch& batch, MembershipInterval membership_inter
 }
 
 void RecordStore::stage_value(Batch& batch, MembershipInterval membership_interval, std::string_view key,
-                              const Record& record) {
+                              const Record& record) const {
   if (is_format4_enabled_ || !record.is_confirmed) {
     batch.writes_.put(make_record_key(membership_interval, key), encode_record(record));
     return;

@@ -161,7 +161,8 @@ class RecordStore {
   Record track_mutation(Batch& batch, StagedKey key, const Record& record, bool is_new_key);
   void finish_mutation(const StagedKey& key, bool is_durable);
   void stage_confirmations(Batch& batch);
-  void stage_value(Batch& batch, MembershipInterval membership_interval, std::string_view key, const Record& record);
+  void stage_value(Batch& batch, MembershipInterval membership_interval, std::string_view key,
+                   const Record& record) const;
   Result<Record> load_record(MembershipInterval membership_interval, std::string_view key, std::string_view value);
   void migrate_confirmations();
   Status report_error(MembershipInterval membership_interval, Status status) const;

@@ -73,12 +73,23 @@ std::vector<NodeId> list_log_sources(const std::vector<MergeReply>& replies) {
   return sources;
 }
 
+bool awaits_replays(const Membership& membership, TimePoint start_time) {
+  return membership.state == MemberState::kRestarted && start_time < membership.start_time + kReplayDelay;
+}
+
+bool can_salvage(const Membership& membership, const SourceCount& sources, TimePoint start_time,
+                 std::size_t replacement_count) {
+  return !awaits_replays(membership, start_time) && is_group_salvageable(sources.get_source_count(), replacement_count);
+}
+
 // Whether a merge that began at `start_time` need not wait for the silent members. Records when a read quorum first
 // answered.
 bool check_sources(Membership& membership, const SourceCount& sources, TimePoint start_time, std::size_t lost_count,
                    bool is_silent_member_up) {
   if (sources.has_read_quorum()) membership.quorum_time = std::min(membership.quorum_time, start_time);
-  return sources.is_sufficient() || sources.is_exhaustive(lost_count) ||
+  if (sources.is_sufficient()) return true;
+  if (awaits_replays(membership, start_time)) return false;
+  return sources.is_exhaustive(lost_count) ||
          (sources.has_read_quorum() && sources.has_current_holder() &&
           start_time - membership.quorum_time >= (is_silent_member_up ? kLossTimeout : kStartTimeout));
 }
@@ -360,14 +371,9 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
   const Group& group = map.groups[request.group];
   const auto replacement_count = std::ranges::count_if(
       joining_nodes, [&](NodeId node) { return group.has_backfill(group.find_slot(node).value_or(kGroupSize)); });
-  if (!has_enough_sources() && !is_group_salvageable(sources.get_source_count(), replacement_count)) {
+  if (!has_enough_sources() && !can_salvage(membership, sources, result.start_time, replacement_count)) {
     if (!sources.has_read_quorum()) membership.quorum_time = kNever;
     co_return absl::UnavailableError("too few members answered");
-  }
-  if (const TimePoint replay_end_time = membership.start_time + kReplayDelay;
-      own_state == MemberState::kRestarted && !sources.is_sufficient() && result.start_time < replay_end_time) {
-    co_await sleep_until(node_.runtime, replay_end_time);
-    co_return co_await ask_members(membership, std::move(request));
   }
   result.is_partial = sources.get_source_count() + joining_nodes.size() + lost_nodes.size() < kGroupSize;
   const std::size_t moving_count = std::ranges::count_if(group.backfills, [&](const Backfill& backfill) {
