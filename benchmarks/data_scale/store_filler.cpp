@@ -32,6 +32,9 @@ class SortingStorage final : public Storage {
   bool is_cached(std::string_view key) override { return storage_.is_cached(key); }
   std::uint64_t get_free_bytes() override { return storage_.get_free_bytes(); }
   Volume& get_volume(std::uint8_t disk_index) override { return storage_.get_volume(disk_index); }
+  void reopen_volume(std::uint8_t disk_index, std::optional<std::string> path) override {
+    storage_.reopen_volume(disk_index, std::move(path));
+  }
 
   void write(WriteBatch batch, WriteCallback on_durable) override {
     for (WriteBatch::Mutation& mutation : batch.mutations) {
