@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures how long a node takes to vote after it has missed many writes, on nine nodes that each hold every record.
 
-Needs boto3 and etcd. DIRECTORY takes about 1.5 kB per record, and each fill job 500 bytes of memory per record.
+Needs boto3 and etcd. DIRECTORY takes about 2 kB per record, and each fill job 500 bytes of memory per record.
 """
 
 import argparse
@@ -79,9 +79,9 @@ def measure_outage(cluster: Cluster, options: argparse.Namespace, index: int) ->
         cpu_seconds = read_cpu_seconds([cluster.list_processes("node")[index]])
         restart.result()
     whole_time = wait_until(cluster.is_whole, 0.2)
-    print(f"{options.record_count} records, {options.missed} missed per group: votes after {vote_time - start_time:.2f} s "
-          f"with {cpu_seconds:.2f} s of its CPU and {source_cpu_seconds:.2f} s of the others'; whole after "
-          f"{whole_time - start_time:.1f} s", flush=True)
+    print(f"{options.record_count} records, {options.missed} missed per group: votes after "
+          f"{vote_time - start_time:.2f} s with {cpu_seconds:.2f} s of its CPU and {source_cpu_seconds:.2f} s of the "
+          f"others'; whole after {whole_time - start_time:.1f} s", flush=True)
 
 
 def main() -> None:

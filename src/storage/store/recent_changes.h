@@ -15,8 +15,8 @@ namespace tierq {
 // difference, so it need be neither durable nor complete.
 class RecentChanges {
  public:
-  // A log is read and truncated in chunks of at most this many keys.
-  static constexpr std::size_t kChunkKeyCount = 256;
+  // A log is read and truncated in chunks of at most this many keys. Their records fit a table of the `RecordCache`.
+  static constexpr std::size_t kChunkKeyCount = 192;
 
   // Truncation leaves a log this many entries, and those of `kMinAge`, which outlasts the detection of a failure.
   static constexpr std::size_t kMinKeyCount = 1024;

@@ -37,6 +37,12 @@ class RecordCache {
     table.insert_or_assign(key, std::move(record));
   }
 
+  // The next `count` records of `membership_interval` stay cached together, if they are at most `kMaxTableSize`.
+  void reserve_entries(MembershipInterval membership_interval, std::size_t count) {
+    const auto table = tables_.find(membership_interval);
+    if (table != tables_.end() && table->second.size() + count > kMaxTableSize) tables_.erase(table);
+  }
+
   void erase_record(MembershipInterval membership_interval, const Bytes& key) {
     const auto table = tables_.find(membership_interval);
     if (table != tables_.end() && table->second.erase(key) > 0 && table->second.empty()) tables_.erase(table);

@@ -83,6 +83,11 @@ class RecordStore {
     return cache_.find_record(membership_interval, key);
   }
 
+  // For a caller that is about to read `count` records several times.
+  void reserve_cache_entries(MembershipInterval membership_interval, std::size_t count) {
+    cache_.reserve_entries(membership_interval, count);
+  }
+
   // The key that `get_record` would get from the storage, if any.
   [[nodiscard]] std::optional<Bytes> find_uncached_key(MembershipInterval membership_interval,
                                                        std::string_view key) const;

@@ -1,15 +1,39 @@
 // The part of `GroupMerger` that follows another member's log of changed keys; see spec/change_replay.pml.
+#include <ranges>
+
 #include "net/rpc/call.h"
+#include "runtime/concurrent_loop.h"
 #include "server/node/catch_up/group_merger.h"
 
 namespace tierq {
 namespace {
 
-// A chunk holds the event loop for its lookups, which miss every cache after a reboot.
-constexpr std::size_t kMaxReplayCount = 8;
+// Each chunk holds the event loop for its lookups.
+constexpr std::size_t kMaxReplayCount = 16;
 
 // A log has a gap if its member has missed commits too.
 constexpr std::size_t kMaxLogCount = 3;
+
+// Of a chunk: the keys that are probed for whether the index is cached, and the concurrent reads if it is not.
+constexpr std::size_t kProbeCount = 6;
+constexpr std::size_t kMaxPrefetchCount = 16;
+
+// After a reboot each lookup would make the event loop wait for the device.
+Task<> prefetch_records(NodeState node, MembershipInterval membership_interval, const std::vector<Bytes>& keys) {
+  std::vector<Bytes> storage_keys;
+  for (const Bytes& key : keys) {
+    if (std::optional<Bytes> storage_key = node.records.find_uncached_key(membership_interval, key))
+      storage_keys.push_back(std::move(*storage_key));
+  }
+  const auto is_cached = [&](const Bytes& key) { return node.storage.is_cached(key); };
+  if (std::ranges::all_of(storage_keys | std::views::take(kProbeCount), is_cached)) co_return;
+  const auto read_key = [&](std::size_t index) -> Task<Status> {
+    co_return (co_await await_callback<Result<std::optional<StoredValue>>>(node.runtime, [&](const auto& callback) {
+      node.storage.read(storage_keys[index], /*allows_file_range=*/false, callback);
+    })).status();
+  };
+  (co_await run_concurrently(node.runtime, storage_keys.size(), kMaxPrefetchCount, read_key)).IgnoreError();
+}
 
 // Removes the keys and records of `changes` that `own_page` has as well.
 void remove_equal_records(ChangeList& changes, const RecordPage& own_page) {
@@ -51,6 +75,8 @@ Task<Result<GroupMerger::Comparison>> GroupMerger::replay_log(Membership& member
     Result<ChangeList> changes =
         co_await rpc::call(node_.maps.get_node_peer(source), request, node_.runtime.now() + kPageTimeout);
     if (!changes.ok()) break;
+    co_await prefetch_records(node_, membership.membership_interval, changes->keys);
+    node_.records.reserve_cache_entries(membership.membership_interval, changes->keys.size());
     const Result<RecordPage> own_page = node_.records.get_records(membership.membership_interval, changes->keys);
     if (!own_page.ok()) co_return own_page.status();
     remove_equal_records(*changes, *own_page);

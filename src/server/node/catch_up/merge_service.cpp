@@ -45,6 +45,7 @@ Result<ChangeList> MergeService::list_changes(const ListChanges& request) {
   const auto source = find_source(request.group, request.group_epoch);
   if (!source.ok()) return source.status();
   RecentChanges::Chunk chunk = node_.records.get_recent_changes().read_chunk(source->first, request.cursor);
+  node_.records.reserve_cache_entries(source->first, chunk.keys.size());
   Result<RecordPage> page = node_.records.get_records(source->first, chunk.keys);
   if (!page.ok()) return page.status();
   return ChangeList{std::move(chunk.keys), std::move(*page), chunk.next_cursor};

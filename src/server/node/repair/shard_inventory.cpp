@@ -176,7 +176,15 @@ Task<> ShardInventory::run_inventories() {
 }
 
 Task<Status> ShardInventory::replay_queue() {
-  for (std::optional<DirtyKeyQueue::Entry> previous;; co_await sleep_for(node_.runtime, kStepInterval)) {
+  // The votes of a restarted node go first.
+  const auto get_interval = [&] {
+    const auto is_restarted = [&](GroupId group) {
+      return node_.memberships.find_membership(group)->state == MemberState::kRestarted;
+    };
+    return std::ranges::any_of(node_.memberships.get_unsynced_groups(), is_restarted) ? kSlowStepInterval
+                                                                                      : kStepInterval;
+  };
+  for (std::optional<DirtyKeyQueue::Entry> previous;; co_await sleep_for(node_.runtime, get_interval())) {
     Result<std::vector<DirtyKeyQueue::Entry>> entries = node_.dirty_keys.scan_entries(previous, kStepSize);
     if (!entries.ok()) co_return entries.status();
     for (const DirtyKeyQueue::Entry& entry : *entries) node_.memberships.check_key(entry.key);
