@@ -1,6 +1,7 @@
 #include "control/placement/slot_planner.h"
 
 #include <cmath>
+#include <ranges>
 #include <utility>
 
 #include "control/placement/failure_domains.h"
@@ -116,6 +117,7 @@ void SlotPlanner::compute_loads() {
       load.tie_break = random_.draw_fraction() * kTieBreakRange;
       const bool is_draining = map_.is_disk_draining(disk);
       load.excess += load.tie_break - (is_draining ? 0 : targets[node]);
+      load.accepts_lost_slots = map_.is_disk_up(disk) && !reports_.is_full(disk);
       load.background_speed = reports_.get_background_speed(disk);
       load.accepts_slots = is_eligible && !is_draining && map_.is_disk_up(disk) && !reports_.is_full(disk);
     }
@@ -264,7 +266,7 @@ std::optional<DiskId> SlotPlanner::select_destination(GroupId id, std::size_t sl
 
 void SlotPlanner::exclude_destinations(const std::set<NodeId>& nodes) {
   for (const NodeId node : nodes) {
-    for (DiskLoad& load : loads_[node]) load.accepts_slots = false;
+    for (DiskLoad& load : loads_[node]) load.accepts_slots = load.accepts_lost_slots = false;
     update_candidate(node);
   }
 }
@@ -279,13 +281,29 @@ void SlotPlanner::replace_lost_members(const std::set<DiskId>& emptied_disks) {
       for (const DiskId source : map_.groups[id].disks) ++get_load(source).source_count;
     }
   }
-  for (const DiskId disk : emptied_disks) get_load(disk).accepts_slots = false;
+  for (const DiskId disk : emptied_disks) get_load(disk).accepts_slots = get_load(disk).accepts_lost_slots = false;
   update_candidates();
-  for (const auto& [id, slot] : lost_slots) {
-    if (move_count_ >= kMaxMovesPerEpoch) return;
-    if (!can_replace_member(id, slot)) continue;
-    if (const auto destination = select_destination(id, slot)) move_slot(id, slot, *destination);
-  }
+  const auto place_slots = [&](const std::vector<std::pair<GroupId, std::size_t>>& slots) {
+    std::vector<std::pair<GroupId, std::size_t>> unplaced_slots;
+    for (const auto& [id, slot] : slots) {
+      if (move_count_ >= kMaxMovesPerEpoch || !can_replace_member(id, slot)) continue;
+      const std::optional<DiskId> destination = select_destination(id, slot);
+      destination ? move_slot(id, slot, *destination) : unplaced_slots.push_back({id, slot});
+    }
+    return unplaced_slots;
+  };
+  const auto swap_destinations = [&] {
+    for (DiskLoad& load : std::views::join(loads_)) std::swap(load.accepts_slots, load.accepts_lost_slots);
+    update_candidates();
+  };
+  lost_slots = place_slots(lost_slots);
+  // An emptied disk keeps a slot that no other takes, and refills it.
+  std::erase_if(lost_slots,
+                [&](const auto& entry) { return !map_.is_disk_lost(map_.groups[entry.first].disks[entry.second]); });
+  if (lost_slots.empty()) return;
+  swap_destinations();
+  place_slots(lost_slots);
+  swap_destinations();
 }
 
 void SlotPlanner::replace_cut_off_members(const std::set<NodeId>& nodes) {

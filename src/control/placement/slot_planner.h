@@ -72,7 +72,8 @@ class SlotPlanner {
   void exclude_destinations(const std::set<NodeId>& nodes);
 
   // Repair: spreads the slots of nodes that are out, of failed disks and of `emptied_disks` over all other disks. A
-  // slot stays where its group has too few synced or too many joining members, or no other node is available.
+  // slot stays where its group has too few synced or too many joining members, or no other node is available. A
+  // draining node is the last choice.
   void replace_lost_members(const std::set<DiskId>& emptied_disks);
 
   // Moves the slots of `nodes`, which are up but cut off from too many others to take part in a repair. A slot moves
@@ -110,6 +111,7 @@ class SlotPlanner {
     std::uint32_t incoming_count = 0;
     std::uint32_t outgoing_count = 0;
     bool accepts_slots = false;
+    bool accepts_lost_slots = false;  // If no other disk does. It may be draining.
     bool is_slow = false;
     bool is_busy = false;                 // Its background speed is less than half the median.
     std::vector<GroupId> movable_groups;  // Filled by `balance_disks`.

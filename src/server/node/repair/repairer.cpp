@@ -59,6 +59,20 @@ bool precedes_rebuild(const ClusterMap& map, const Membership& membership) {
   });
 }
 
+// Whether the shard of `key` is on a migration source, and no failure domain waits for it.
+bool is_plain_move(const ClusterMap& map, const Membership& membership, std::string_view key) {
+  return membership.has_live_source && !membership.new_keys.contains(Bytes(key)) &&
+         !is_spreading_move(map, map.groups[membership.membership_interval.group], membership.slot);
+}
+
+bool is_draining_move(const ClusterMap& map, const Membership& membership, std::string_view key) {
+  const auto is_draining = [&](const Backfill& backfill) {
+    return backfill.slot == membership.slot && map.is_disk_draining(backfill.source);
+  };
+  return std::ranges::any_of(map.groups[membership.membership_interval.group].backfills, is_draining) &&
+         is_plain_move(map, membership, key);
+}
+
 bool has_unclaimed_stripe(const Membership& membership) {
   return !membership.keys_in_repair.empty() && !membership.keys_in_repair.back().unclaimed_stripes.empty();
 }
@@ -343,7 +357,10 @@ Task<Repairer::Outcome> Repairer::restore_shard(const Membership& membership, St
   const std::uint64_t modeled_size = layout.get_modeled_shard_size(stripe.stripe);
   const Cost cost = node_.maps.get_map().disk_profile.get_io_cost(modeled_size);
 
-  ShardHolders holders = co_await reader_.locate_shards(stripe, IoClass::kRepair, kNever);
+  // The one source of a drain has a long queue in the class of its copies, which decoding can bypass.
+  const bool is_drain = is_draining_move(node_.maps.get_map(), membership, stripe.key);
+  ShardHolders holders =
+      co_await reader_.locate_shards(stripe, is_drain ? IoClass::kRebalance : IoClass::kRepair, kNever);
   if (!can_restore(holders, shard_index, layout)) {
     // The record of an empty object, such as a bucket, determines its shards.
     if (layout.size == 0)
@@ -354,26 +371,26 @@ Task<Repairer::Outcome> Repairer::restore_shard(const Membership& membership, St
     if (!can_restore(holders, shard_index, layout)) {
       if (!survey.has_all_answers) co_return absl::UnavailableError("too few shards are reachable");
       const std::size_t present_count = select_independent_shards(node_.maps.get_map(), stripe.key, holders).size();
-      const auto is_copy = [&](ShardLocation suspect) {
+      const auto is_suspect_copy = [&](ShardLocation suspect) {
         return suspect.shard_index == shard_index && suspect.disk.node != node_.config.id;
       };
       co_return Shortage{.epoch = epoch,
                          .max_missing_count = static_cast<std::uint8_t>(layout.get_shard_count() - present_count),
-                         .may_have_copies = std::ranges::any_of(survey.recoverable, is_copy)};
+                         .may_have_copies = std::ranges::any_of(survey.recoverable, is_suspect_copy)};
     }
   }
   sort_by_wait(holders);
-  const ClusterMap& map = node_.maps.get_map();
-  const bool is_move = membership.has_live_source && !membership.new_keys.contains(stripe.key) &&
-                       !is_spreading_move(map, map.groups[membership.membership_interval.group], membership.slot);
-  ShardHolders copies = select_copies(holders, shard_index, layout.get_required_shard_count(), cost, !is_move);
+  const bool is_move = is_plain_move(node_.maps.get_map(), membership, stripe.key);
+  ShardHolders copies =
+      select_copies(holders, shard_index, layout.get_required_shard_count(), cost, !is_move || is_drain);
   const bool has_copy = !copies.empty();
 
-  const IoClass io_class = has_copy && is_move ? IoClass::kRebalance : IoClass::kRepair;
+  const auto is_copy = [&](const ShardHolder& holder) { return holder.location.shard_index == shard_index; };
+  const bool has_source = std::ranges::any_of(holders, is_copy);
+  const IoClass io_class = has_source && is_move ? IoClass::kRebalance : IoClass::kRepair;
   Result<Shard> shard = co_await read_shard(membership, stripe, has_copy ? std::move(copies) : holders, io_class);
   if (has_copy && absl::IsUnavailable(shard.status())) {
     // The next attempt would choose the same copy, whose device may hang.
-    const auto is_copy = [&](const ShardHolder& holder) { return holder.location.shard_index == shard_index; };
     holders.erase(std::ranges::remove_if(holders, is_copy).begin(), holders.end());
     if (can_restore(holders, shard_index, layout))
       shard = co_await read_shard(membership, stripe, std::move(holders), io_class);
