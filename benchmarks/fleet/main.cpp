@@ -54,7 +54,7 @@ void run_change(FleetSimulation& fleet, const Settings& settings) {
     return;
   }
   const bool is_loss = settings.operation == "lose";
-  const CapacityPlan plan = (is_loss ? plan_loss(snapshot, nodes) : plan_addition(snapshot, nodes.size())).value();
+  const CapacityPlan plan = is_loss ? plan_loss(snapshot, nodes) : plan_addition(snapshot, nodes.size());
   for (std::size_t count = 0; !is_loss && count < nodes.size(); ++count)
     check_ok(fleet.get_cluster().add_node().status());
   const double seconds = to_seconds((is_loss ? fleet.measure_repair(nodes) : fleet.measure_moves()).value());
@@ -67,6 +67,7 @@ void run_change(FleetSimulation& fleet, const Settings& settings) {
 void run_operation(Settings settings) {
   settings.config.node.disk_count = static_cast<std::uint8_t>(settings.disk_count);
   settings.config.node.disk_profile.io_time = from_seconds(settings.io_milliseconds / 1000);
+  settings.config.controller.out_timeout = settings.config.controller.mass_failure_timeout = 10s;
   std::vector<Layout> layouts;
   layouts.reserve(settings.object_sizes.size());
   for (const std::uint64_t size : settings.object_sizes)
@@ -75,7 +76,7 @@ void run_operation(Settings settings) {
   check_ok(fleet.start_cluster(settings.key_count));
   check_ok(fleet.run_task(fleet.get_admin().change_repair_settings({.ceiling = settings.repair_ceiling})));
   fleet.start_load(settings.get_rate, settings.put_rate);
-  fleet.get_simulator().run_for(70s);
+  fleet.get_simulator().run_for(61s);
   settings.operation == "rollout" ? run_rollout(fleet, settings) : run_change(fleet, settings);
   fmt::print("{} of {} requests failed {}\n", fleet.get_failure_count(), fleet.get_request_count(),
              get_message(fleet.get_first_failure()));

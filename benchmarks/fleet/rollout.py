@@ -62,7 +62,7 @@ def run_rollout(options: argparse.Namespace, cluster: pathlib.Path) -> bool:
         return json.loads(subprocess.check_output([options.program, *arguments, "--directory", cluster, "--json"]))
 
     config_path = options.directory / "cluster.toml"
-    config_path.write_text(f"[cluster]\nnodes = {options.nodes}\nracks = {options.racks}\ngateways = 1\ncontrollers = 3\n"
+    config_path.write_text(f"[cluster]\nnodes = {options.nodes}\nracks = {options.racks}\ngateways = 1\n"
                            f'disks_per_node = 1\ngroups_per_disk = 50\nout_timeout = "{options.out_timeout}"\n')
     run_command("cluster", "up", "--config", config_path)
     processes = {process["id"]: process for process in run_command("cluster", "list")}
@@ -83,7 +83,8 @@ def run_rollout(options: argparse.Namespace, cluster: pathlib.Path) -> bool:
             environment = os.environ | {"PID_DIRECTORY": str(options.directory), "PROGRAM": str(options.program),
                                         "CLUSTER": str(cluster), "REBOOT_SECONDS": str(options.reboot_seconds)}
             rollout = subprocess.run([options.program, "rollout", "--directory", cluster, "--by", "rack", "--exec",
-                                      REBOOT_COMMAND, "--state-directory", options.directory / "state"], env=environment)
+                                      REBOOT_COMMAND, "--state-directory", options.directory / "state"],
+                                     env=environment)
         finally:
             stop_event.set()
     outcomes: collections.Counter[str] = sum((client.result() for client in clients), collections.Counter())

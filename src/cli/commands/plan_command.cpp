@@ -71,13 +71,11 @@ Task<Status> run_plan(AdminClient& admin, bool json, PlanFlags flags) {
     if (!nodes.ok()) co_return nodes.status();
     lost_nodes.insert(nodes->begin(), nodes->end());
   }
-  const Result<CapacityPlan> plan =
-      is_loss ? plan_loss(*cluster, lost_nodes) : plan_addition(*cluster, flags.added_count);
-  if (!plan.ok()) co_return plan.status();
+  const CapacityPlan plan = is_loss ? plan_loss(*cluster, lost_nodes) : plan_addition(*cluster, flags.added_count);
   const ClusterStatus& status = cluster->overview.status;
   if (!json) {
     const std::size_t count = is_loss ? lost_nodes.size() : flags.added_count;
-    print_plan(*plan, status, fmt::format("{} {} node{}", is_loss ? "lose" : "add", count, count == 1 ? "" : "s"),
+    print_plan(plan, status, fmt::format("{} {} node{}", is_loss ? "lose" : "add", count, count == 1 ? "" : "s"),
                is_loss);
     co_return absl::OkStatus();
   }
@@ -86,14 +84,14 @@ Task<Status> run_plan(AdminClient& admin, bool json, PlanFlags flags) {
        {"added_nodes", flags.added_count},
        {"groups",
         {{"total", status.group_count},
-         {"unwritable", plan->unwritable_group_count},
-         {"unreadable", plan->unreadable_group_count}}},
-       {"capacity", plan->capacity},
-       {"headroom", status.get_headroom(plan->capacity)},
-       {"shedding", plan->shedding},
-       {"free_bytes", plan->free_bytes},
-       {"unplaced_slots", plan->unplaced_slot_count},
-       {is_loss ? "repair" : "rebalance", {{"bytes", plan->moved_bytes}, {"seconds", to_seconds(plan->duration)}}}});
+         {"unwritable", plan.unwritable_group_count},
+         {"unreadable", plan.unreadable_group_count}}},
+       {"capacity", plan.capacity},
+       {"headroom", status.get_headroom(plan.capacity)},
+       {"shedding", plan.shedding},
+       {"free_bytes", plan.free_bytes},
+       {"unplaced_slots", plan.unplaced_slot_count},
+       {is_loss ? "repair" : "rebalance", {{"bytes", plan.moved_bytes}, {"seconds", to_seconds(plan.duration)}}}});
   co_return absl::OkStatus();
 }
 

@@ -10,6 +10,7 @@
 #include "control/client/monitoring_messages.h"
 #include "control/client/recovery_messages.h"
 #include "control/client/rollout_messages.h"
+#include "control/client/sample_messages.h"
 #include "control/client/upgrade_messages.h"
 
 namespace tierq {
@@ -32,6 +33,13 @@ Status check_batch_size(const std::vector<TenantChange>& changes) {
     }
   }
   return absl::OkStatus();
+}
+
+template <typename T>
+Task<Result<T>> explain_unimplemented(Task<Result<T>> call) {
+  Result<T> result = co_await std::move(call);
+  if (!absl::IsUnimplemented(result.status())) co_return result;
+  co_return absl::UnimplementedError("the leading controller runs an earlier release: upgrade the controllers first");
 }
 
 }  // namespace
@@ -218,11 +226,11 @@ Task<Status> AdminClient::adopt_node(NodeId node) {
 }
 
 Task<Result<StopVerdict>> AdminClient::check_stop(std::vector<NodeId> nodes) {
-  control::CheckStop request{std::move(nodes)};
-  Result<StopVerdict> verdict = co_await call_leader(std::move(request));
-  if (absl::IsUnimplemented(verdict.status()))
-    co_return absl::UnimplementedError("the leading controller runs an earlier release: upgrade the controllers first");
-  co_return verdict;
+  return explain_unimplemented(call_leader(control::CheckStop{std::move(nodes)}));
+}
+
+Task<Result<RecordSample>> AdminClient::sample_records(GroupId group, Bytes begin) {
+  return explain_unimplemented(call_leader(control::SampleRecords{group, std::move(begin)}));
 }
 
 Task<Status> AdminClient::report_rollout(RolloutProgress progress) {

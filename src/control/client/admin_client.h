@@ -15,6 +15,7 @@
 namespace tierq {
 
 class ControllerLink;
+struct RecordSample;
 struct StopVerdict;
 
 enum class NodeAction : std::uint8_t {
@@ -86,6 +87,9 @@ class AdminClient {
 
   Task<Result<StopVerdict>> check_stop(std::vector<NodeId> nodes);
   Task<Status> report_rollout(RolloutProgress progress);
+
+  // Of one page of the records of `group`, from the key `begin` on.
+  Task<Result<RecordSample>> sample_records(GroupId group, Bytes begin);
 
   // A pause stops new moves, except those of repair and draining.
   Task<Status> set_rebalance_paused(bool paused);

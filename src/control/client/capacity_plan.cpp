@@ -2,14 +2,26 @@
 
 #include <numeric>
 
-#include "control/client/repair_estimate.h"
+#include "control/client/sample_messages.h"
 #include "control/placement/slot_planner.h"
+#include "runtime/signal.h"
 
 namespace tierq {
 namespace {
 
 // The tenants' load is the mean over this period.
 constexpr Duration kLoadWindow = 1min;
+
+// A new leader gets the nodes' reports within this time.
+constexpr Duration kReportTimeout = 1min;
+
+// In records. A sample that reaches the maximum covers only the first keys of a group.
+constexpr double kMinSampleSize = 5000;
+constexpr double kMaxSampleSize = 1'000'000;
+constexpr std::size_t kMaxSampledGroupCount = 500;
+
+// The controllers keep the mean load of a repair about this far above the floor, so that every window has the floor.
+constexpr double kMinRepairLoad = 1.19 * kRepairFloor;
 
 // Repair aims to end at this fraction of its deadline.
 constexpr double kDeadlineFraction = 0.9;
@@ -35,11 +47,25 @@ class AssumedReports final : public MemberReports {
   std::vector<std::vector<DiskOverview>> disks_;
 };
 
-Status check_measured(const ClusterSnapshot& cluster) {
-  if (cluster.map.groups.empty()) return absl::FailedPreconditionError("the cluster has no groups yet");
-  return cluster.overview.status.storage && cluster.overview.status.capacity > 0
-             ? absl::OkStatus()
-             : absl::UnavailableError("most nodes have not yet reported what they store");
+// Keys are spread over the groups by their hash, so a whole group is a random sample.
+Task<Result<SlotCost>> sample_slot_cost(AdminClient& admin, std::size_t group_count, const StorageUsage& usage) {
+  SlotCost sum;
+  double shard_bytes = 0;
+  for (GroupId group = 0; group < std::min(group_count, kMaxSampledGroupCount) && sum.record_count < kMinSampleSize;
+       ++group) {
+    for (std::optional<Bytes> begin = Bytes(); begin && sum.record_count < kMaxSampleSize;) {
+      Result<RecordSample> sample = co_await admin.sample_records(group, std::move(*begin));
+      if (!sample.ok()) co_return sample.status();
+      sum.stripe_seconds += to_seconds(sample->stripe_cost);
+      sum.copy_seconds += to_seconds(sample->small_object_cost) * kSmallObjectCopyCount / kGroupSize;
+      sum.record_count += static_cast<double>(sample->record_count);
+      shard_bytes += static_cast<double>(sample->shard_bytes);
+      begin = std::move(sample->next_key);
+    }
+  }
+  const double scale =
+      static_cast<double>(usage.shard_bytes) / static_cast<double>(group_count) / std::max(shard_bytes, 1.0);
+  co_return SlotCost{scale * sum.stripe_seconds, scale * sum.copy_seconds, scale * sum.record_count};
 }
 
 // Of the time of the disks that are up.
@@ -108,21 +134,30 @@ double apply_repair_share(double idle_seconds, const ClusterSnapshot& cluster, d
   const double required_share = deadline > 0s ? idle_seconds / (kDeadlineFraction * to_seconds(deadline)) : 0;
   const double spare_fraction = 1 - (get_tenant_load(cluster.overview) * status.capacity / capacity);
   const double share = std::min(std::max(rate, required_share), unreserved_fraction);
-  return idle_seconds / std::min(std::max({kRepairFloor, share, spare_fraction}), ceiling);
+  return idle_seconds / std::min(std::max({kMinRepairLoad, share, spare_fraction}), ceiling);
 }
 
 }  // namespace
 
 Task<Result<ClusterSnapshot>> fetch_snapshot(AdminClient& admin) {
-  Result<ClusterMap> map = co_await admin.fetch_map();
-  if (!map.ok()) co_return map.status();
-  Result<Overview> overview = co_await admin.get_overview({.with_nodes_and_history = true});
-  if (!overview.ok()) co_return overview.status();
-  co_return ClusterSnapshot{std::move(*map), std::move(*overview)};
+  Runtime& runtime = admin.get_runtime();
+  for (const TimePoint deadline = runtime.now() + kReportTimeout; runtime.now() < deadline;
+       co_await sleep_for(runtime, 1s)) {
+    Result<ClusterMap> map = co_await admin.fetch_map();
+    if (!map.ok()) co_return map.status();
+    if (map->groups.empty()) co_return absl::FailedPreconditionError("the cluster has no groups yet");
+    Result<Overview> overview = co_await admin.get_overview({.with_nodes_and_history = true});
+    if (!overview.ok()) co_return overview.status();
+    const std::optional<StorageUsage> usage = overview->status.storage;
+    if (!usage || overview->status.capacity <= 0) continue;
+    const Result<SlotCost> cost = co_await sample_slot_cost(admin, map->groups.size(), *usage);
+    if (!cost.ok()) co_return cost.status();
+    co_return ClusterSnapshot{std::move(*map), std::move(*overview), *cost};
+  }
+  co_return absl::UnavailableError("most nodes have not reported what they store");
 }
 
-Result<CapacityPlan> plan_loss(const ClusterSnapshot& cluster, const std::set<NodeId>& lost_nodes) {
-  if (Status status = check_measured(cluster); !status.ok()) return status;
+CapacityPlan plan_loss(const ClusterSnapshot& cluster, const std::set<NodeId>& lost_nodes) {
   const ClusterStatus& status = cluster.overview.status;
   const StorageUsage usage = status.storage.value_or(StorageUsage{});
   const AssumedReports reports(cluster);
@@ -152,15 +187,14 @@ Result<CapacityPlan> plan_loss(const ClusterSnapshot& cluster, const std::set<No
   for (const NodeOverview& node : cluster.overview.nodes)
     plan.free_bytes += lost_nodes.contains(node.id) ? 0 : static_cast<std::int64_t>(node.free_bytes.value_or(0));
   if (plan.capacity > 0) {
-    const double idle_seconds = estimate_repair_seconds(map, estimate_slot_cost(usage, map), speeds);
+    const double idle_seconds = estimate_repair_seconds(map, cluster.slot_cost, speeds);
     plan.duration = from_seconds(apply_repair_share(idle_seconds, cluster, plan.capacity));
   }
   return plan;
 }
 
 // A move is one read and one write, which take only the time that the tenants leave.
-Result<CapacityPlan> plan_addition(const ClusterSnapshot& cluster, std::size_t node_count) {
-  if (Status status = check_measured(cluster); !status.ok()) return status;
+CapacityPlan plan_addition(const ClusterSnapshot& cluster, std::size_t node_count) {
   const ClusterStatus& status = cluster.overview.status;
   const StorageUsage usage = status.storage.value_or(StorageUsage{});
   const double growth = static_cast<double>(node_count) / status.up_node_count;
@@ -173,7 +207,7 @@ Result<CapacityPlan> plan_addition(const ClusterSnapshot& cluster, std::size_t n
   plan.shedding = list_shed_classes(status, plan.capacity);
   count_blocked_groups(cluster.map, plan);
 
-  const SlotCost cost = estimate_slot_cost(usage, cluster.map);
+  const SlotCost& cost = cluster.slot_cost;
   const double io_seconds = moved_fraction * static_cast<double>(cluster.map.groups.size() * kGroupSize) *
                             (cost.stripe_seconds + cost.copy_seconds);
   const double disk_count = status.capacity * to_seconds(cluster.map.disk_profile.get_unit_cost());

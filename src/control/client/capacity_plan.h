@@ -3,6 +3,7 @@
 #include <set>
 
 #include "control/client/admin_client.h"
+#include "control/client/repair_estimate.h"
 
 // What a loss or an addition of nodes would do to a cluster. Nothing here changes the cluster.
 namespace tierq {
@@ -10,8 +11,10 @@ namespace tierq {
 struct ClusterSnapshot {
   ClusterMap map;
   Overview overview;  // With its nodes and history.
+  SlotCost slot_cost;
 };
 
+// Reads the records of a few groups. Waits up to a minute until the leader knows what the cluster stores.
 Task<Result<ClusterSnapshot>> fetch_snapshot(AdminClient& admin);
 
 // Rates are in I/O units per second.
@@ -29,10 +32,9 @@ struct CapacityPlan {
   Duration duration{};                    // Of the repair from its start, or of the rebalancing.
 };
 
-// Both fail with kUnavailable until the leader knows what the cluster stores.
-Result<CapacityPlan> plan_loss(const ClusterSnapshot& cluster, const std::set<NodeId>& lost_nodes);
+CapacityPlan plan_loss(const ClusterSnapshot& cluster, const std::set<NodeId>& lost_nodes);
 
 // The new nodes are like the mean of the nodes that are up.
-Result<CapacityPlan> plan_addition(const ClusterSnapshot& cluster, std::size_t node_count);
+CapacityPlan plan_addition(const ClusterSnapshot& cluster, std::size_t node_count);
 
 }  // namespace tierq

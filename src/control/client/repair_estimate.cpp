@@ -6,9 +6,6 @@
 namespace tierq {
 namespace {
 
-// The counters do not tell how many objects are small. This is the guess where they leave a choice.
-constexpr double kTypicalSmallObjectSize = 16 * kKiB;
-
 // A node that joins groups copies this many records per second at most.
 constexpr double kRecordsPerSecond = 32'000;
 
@@ -57,31 +54,6 @@ void shift_reads(Rebuild& rebuild, double slot_seconds, const DiskRates& rates, 
 }
 
 }  // namespace
-
-// A small object takes `kSmallObjectCopyCount` times its size, and any other 1.5 times. That gives the bytes of each.
-SlotCost estimate_slot_cost(const StorageUsage& usage, const ClusterMap& map) {
-  constexpr double kStripeFactor = static_cast<double>(kGroupSize) / kDataShardCount;
-  const auto byte_count = static_cast<double>(usage.byte_count);
-  const auto object_count = static_cast<double>(usage.object_count);
-  const double small_bytes = std::clamp(
-      (static_cast<double>(usage.shard_bytes) - (kStripeFactor * byte_count)) / (kSmallObjectCopyCount - kStripeFactor),
-      0.0, std::max(byte_count, 0.0));
-  const double large_bytes = byte_count - small_bytes;
-  const double small_count = std::min(object_count, std::max(small_bytes / kTypicalSmallObjectSize,
-                                                             object_count - (large_bytes / kMaxSmallObjectSize)));
-  // An object of several stripes leaves half of its last one empty, on average.
-  const double large_count = object_count - small_count;
-  const double stripe_count = std::max(large_count, (large_bytes / kStripeSize) + (large_count / 2));
-
-  const auto get_seconds = [&](double io_count, double bytes) {
-    return ((io_count * to_seconds(map.disk_profile.io_time)) +
-            (bytes / static_cast<double>(map.disk_profile.bytes_per_second))) /
-           static_cast<double>(map.groups.size());
-  };
-  return {.stripe_seconds = get_seconds(stripe_count, large_bytes / kDataShardCount),
-          .copy_seconds = get_seconds(small_count, small_bytes) * kSmallObjectCopyCount / kGroupSize,
-          .record_count = (small_count + stripe_count) / static_cast<double>(map.groups.size())};
-}
 
 double estimate_repair_seconds(const ClusterMap& map, const SlotCost& cost, const DiskRates& rates) {
   const double read_seconds = cost.stripe_seconds + (cost.copy_seconds / kDataShardCount);

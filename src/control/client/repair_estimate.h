@@ -2,7 +2,6 @@
 
 #include <vector>
 
-#include "control/metering/storage_usage.h"
 #include "control/placement/cluster_map.h"
 
 // How long moving slots takes if the disks are the bottleneck; see "Plan" in docs/operations.md.
@@ -14,8 +13,6 @@ struct SlotCost {
   double copy_seconds = 0;    // Of its copies of small objects. The target takes this long, and one source.
   double record_count = 0;
 };
-
-SlotCost estimate_slot_cost(const StorageUsage& usage, const ClusterMap& map);
 
 // By node and disk: the nominal seconds of I/O that a disk gives to repair per second. 0 for a disk that is not up.
 using DiskRates = std::vector<std::vector<double>>;

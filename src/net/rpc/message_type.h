@@ -35,6 +35,7 @@ enum class MessageType : std::uint8_t {
   kFetchRecords = 186,
   kCheckStop = 187,
   kReportRollout = 188,
+  kSampleRecords = 189,
   kRequireMerge = 248,
 
   // Tenant shares, served by nodes: 48 to 63.

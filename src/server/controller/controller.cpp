@@ -7,6 +7,7 @@
 #include "net/rpc/call.h"
 #include "runtime/signal.h"
 #include "server/controller/credit_query.h"
+#include "server/controller/health/record_sampler.h"
 #include "server/controller/log/feed_server.h"
 #include "server/controller/log/poll_queue.h"
 #include "server/controller/log/term_runner.h"
@@ -448,6 +449,9 @@ class ControllerProcess final : public Controller {
       if (tenant == nullptr) return responder.send_error(absl::PermissionDeniedError("the tenant does not exist"));
       if (!activity.is_activity_measured()) return responder.send_error(make_unmeasured_error());
       responder.send_reply(activity.make_tenant_overview(*tenant, runtime_.now()));
+    });
+    register_leader_handler<control::SampleRecords>(rpc::Access::kAdmin, [this](auto request, auto responder) {
+      scope_.spawn(sample_records(client_, get_map(), std::move(request), responder));
     });
     // Followers forward their dashboards' requests with the cluster secret.
     register_leader_handler<control::GetOverview>(

@@ -61,6 +61,17 @@ class FleetSimulation {
     return get_simulator().now() - start_time;
   }
 
+  Task<Status> put_object(std::size_t key) {
+    const Layout layout = layouts_[key % layouts_.size()];
+    const auto writer =
+        co_await cluster_.get_gateway(0).get_objects().create_object(make_context(), make_key(key), layout);
+    Status status = writer.status();
+    for (std::uint32_t stripe = 0; stripe < layout.get_stripe_count() && status.ok(); ++stripe)
+      status =
+          co_await (*writer)->write_stripe(stripe, Bytes(layout.get_stripe_size(stripe), 'x'), make_context().deadline);
+    co_return status.ok() ? co_await (*writer)->commit({}, make_context().deadline) : status;
+  }
+
   template <typename T>
   T run_task(Task<T> task) {
     return get_simulator().run_task(std::move(task), 1000h);
@@ -78,6 +89,9 @@ class FleetSimulation {
  private:
   static constexpr Duration kRequestTimeout = 10s;
 
+  // With the prefix of the keys that count as objects.
+  static Bytes make_key(std::size_t key) { return "o" + std::to_string(key); }
+
   SimProcess& get_gateway() { return cluster_.get_gateway_process(0); }
   RequestContext make_context() { return {.tenant = tenant_, .deadline = get_gateway().now() + kRequestTimeout}; }
 
@@ -88,20 +102,9 @@ class FleetSimulation {
     co_return cluster_.restart_process(cluster_.get_node_process(node));
   }
 
-  Task<Status> put_object(std::size_t key) {
-    const Layout layout = layouts_[key % layouts_.size()];
-    const auto writer =
-        co_await cluster_.get_gateway(0).get_objects().create_object(make_context(), std::to_string(key), layout);
-    Status status = writer.status();
-    for (std::uint32_t stripe = 0; stripe < layout.get_stripe_count() && status.ok(); ++stripe)
-      status =
-          co_await (*writer)->write_stripe(stripe, Bytes(layout.get_stripe_size(stripe), 'x'), make_context().deadline);
-    co_return status.ok() ? co_await (*writer)->commit({}, make_context().deadline) : status;
-  }
-
   // Reads the first stripe.
   Task<Status> get_object(std::size_t key) {
-    const auto reader = co_await cluster_.get_gateway(0).get_objects().open_object(make_context(), std::to_string(key));
+    const auto reader = co_await cluster_.get_gateway(0).get_objects().open_object(make_context(), make_key(key));
     if (!reader.ok()) co_return reader.status();
     co_return (co_await (*reader)->read_stripe(0, make_context().deadline)).status();
   }
