@@ -130,7 +130,7 @@ void Sequencer::set_heard(Session& session, bool is_heard, TimePoint now) {
   in_flight_ -= std::exchange(session.in_flight, 0);
   for (Flow* flow : session.flow_list) {
     flow->tenant->in_flight -= std::exchange(flow->report.in_flight, Cost{});
-    if (flow->report.waiting_count == 0 && flow->granted_service.total == Cost{}) continue;
+    if (flow->report.waiting_count == 0 && flow->granted_service.total == Cost{} && flow->classes.empty()) continue;
     queue_.update_account(*flow->tenant, now);
     settle_grants(*flow, 1, {});
     if (flow->tenant->classes) settle_class_grants(*flow, {});

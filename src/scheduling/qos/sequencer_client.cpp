@@ -167,8 +167,13 @@ void SequencerClient::enqueue(Operation& operation, TimePoint now) {
        window_.get_in_flight() < std::max(window_.get_size(), window_.get_base_window()) * 3 / 2);
   const bool is_uncontended = flow.status.queued_count == 0 && !is_congested_ && is_under_limit && has_room();
   if (!flow.classes || operation.traffic_class >= flow.classes->rates.size()) operation.traffic_class = 0;
-  // Only the sequencer knows what a class has left of its limit.
-  const bool needs_grant = flow.classes && flow.classes->scheduler.get_rates(operation.traffic_class).limit > Rate{};
+  // Only the sequencer knows what a class has left of its limit, and of its reservation once the tenant's is used.
+  bool needs_grant = false;
+  if (flow.classes) {
+    const ClassRates& rates = flow.classes->scheduler.get_rates(operation.traffic_class);
+    needs_grant =
+        rates.limit > Rate{} || (rates.reservation > Rate{} && flow.rates.reservation > Rate{} && !is_reserved(flow));
+  }
   if ((has_overdraft || is_uncontended) && !needs_grant && FairQueue::can_burst(flow, operation.price)) {
     release_operation(flow, operation, is_reserved(flow), now);
     return;
