@@ -28,6 +28,8 @@ class FrameConnection final : public http::Exchange {
     task_.spawn(serve_connection(handler, objects));
   }
 
+  void set_cpu_account(TenantId account) override { tenant_ = account; }
+
   Status set_tenant(TenantId tenant) override {
     tenant_ = tenant;
     return absl::OkStatus();

@@ -60,6 +60,8 @@ class ClientConnection final : public Exchange {
   [[nodiscard]] const RequestHead& get_request() const override { return request_; }
   [[nodiscard]] TimePoint get_arrival_time() const override { return arrival_time_; }
 
+  void set_cpu_account(TenantId account) override { stream_.set_tenant(account); }
+
   Status set_tenant(TenantId tenant) override {
     stream_.set_tenant(tenant);
     has_tenant_ = true;

@@ -69,6 +69,9 @@ class Exchange {
   // tenant has its whole share of the connections.
   virtual Status set_tenant(TenantId /*tenant*/) { return absl::OkStatus(); }
 
+  // After `set_tenant`: charges the connection's CPU time to `account` instead of the tenant.
+  virtual void set_cpu_account(TenantId /*account*/) {}
+
   // After `set_tenant`, the handler's task is cancelled through this when the client ends its stream. May be null.
   virtual Cancellation* get_cancellation() { return nullptr; }
 

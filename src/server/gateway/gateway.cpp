@@ -5,12 +5,34 @@
 #include "control/client/replica_loader.h"
 #include "control/client/report_sender.h"
 #include "control/client/tenant_poller.h"
+#include "scheduling/resources/cpu_account.h"
 #include "server/gateway/native/native_server.h"
 #include "server/gateway/object/object_store.h"
 #include "server/gateway/startup_cache.h"
 
 namespace tierq {
 namespace {
+
+// Each class gets its reservation, and an equal part of what the classes leave of the tenant's.
+void set_class_accounts(CpuScheduler& cpu, TenantId id, const TenantPolicy& policy) {
+  const std::vector<TrafficClass> classes = policy.list_classes();
+  double unassigned_rate = policy.reservation;
+  double total_weight = 0;
+  for (const TrafficClass& traffic_class : classes) {
+    unassigned_rate -= policy.resolve_class(traffic_class).reservation;
+    total_weight += traffic_class.weight;
+  }
+  for (ClassIndex index = 1; index <= kMaxClassCount; ++index) {
+    if (index >= classes.size()) {
+      cpu.remove_tenant(get_cpu_account(id, index));
+      continue;
+    }
+    const double reservation = policy.resolve_class(classes[index]).reservation +
+                               (std::max(unassigned_rate, 0.0) / static_cast<double>(classes.size()));
+    cpu.set_tenant(get_cpu_account(id, index), policy.tier, std::min(reservation, policy.reservation),
+                   policy.weight * classes[index].weight / total_weight);
+  }
+}
 
 class ObjectGateway final : public Gateway {
  public:
@@ -112,6 +134,7 @@ class ObjectGateway final : public Gateway {
     CpuScheduler& cpu = objects_.get_resources().cpu;
     tenant == nullptr ? cpu.remove_tenant(id)
                       : cpu.set_tenant(id, tenant->policy.tier, tenant->policy.reservation, tenant->policy.weight);
+    set_class_accounts(cpu, id, tenant == nullptr ? TenantPolicy() : tenant->policy);
     if (Admission* admission = objects_.get_admission()) {
       admission->set_policy_version(tenants_.get_version());
       tenant == nullptr ? admission->remove_tenant(id) : admission->set_tenant(id, tenant->policy);

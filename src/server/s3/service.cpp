@@ -2,6 +2,7 @@
 
 #include <fmt/compile.h>
 
+#include "scheduling/resources/cpu_account.h"
 #include "server/s3/auth/authorizer.h"
 #include "server/s3/router.h"
 
@@ -91,11 +92,13 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
   // Until its turn, the request holds nothing of its tenant's shares. It keeps half of its time for the rest.
   const TimePoint now = runtime_.now();
   const Duration timeout = std::min(options->deadline, now + kAdmissionTimeout) - now;
+  const TenantId cpu_account = get_cpu_account(identity->tenant, identity->traffic_class);
   const bool has_turn = co_await objects_.get_resources().cpu.wait_for_turn(
-      {.tenant = identity->tenant, .cost = kArrivalCpuCost, .deadline = now + (timeout / 2), .is_arrival = true});
+      {.tenant = cpu_account, .cost = kArrivalCpuCost, .deadline = now + (timeout / 2), .is_arrival = true});
   wait.record_wait(WaitCause::kCpu, now, runtime_.now());
   if (!has_turn) co_return make_shortage_status(Resource::kCpu);
   if (Status status = exchange.set_tenant(identity->tenant); !status.ok()) co_return status;
+  if (cpu_account != identity->tenant) exchange.set_cpu_account(cpu_account);
   const Result<OperationHandler*> handler = route_request(*request);
   if (!handler.ok()) co_return handler.status();
   if (Status status = check_expected_owner(*request, identity->tenant_name); !status.ok()) co_return status;

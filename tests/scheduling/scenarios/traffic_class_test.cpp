@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "bench/history/class_records.h"
+#include "bench/scenario/parser.h"
 #include "scheduling/scenarios/simulated_run.h"
 
 namespace tierq {
@@ -119,6 +120,35 @@ duration = "12s"
 )"));
   expect_isolated(run, {14s, 24s});
   run.expect_exercised({"reservation", "limit"});
+}
+
+// The batch starts with thousands of small reads at once.
+TEST(TrafficClass, KeepsAReservationWhileTheBatchSaturatesAGatewaysCpu) {
+  const SimulatedRun run(scenario::parse_scenario(R"(
+duration = "13s"
+cluster = { nodes = 9, disks_per_node = 2, gateways = 1, protocol = "s3" }
+cpu = { gateway = 0.3 }
+disk = { io_time = "500us", bandwidth = "500MB/s" }
+[[tenants]]
+name = "web"
+reservation = 600
+[[tenants.classes]]
+name = "interactive"
+reservation = "50%"
+load = 60
+read_fraction = 1.0
+sizes = { "4KiB" = 1 }
+[[tenants.classes]]
+name = "batch"
+load = "saturate"
+start = "10s"
+read_fraction = 1.0
+sizes = { "4KiB" = 1 }
+)",
+                                                  "test.toml")
+                             .value());
+  run.expect_exercised({"reservation"});
+  EXPECT_LT(ClassFigures(run).get_p99("web-0/interactive", {10s, 13s}), 100);
 }
 
 // Each class uses a gateway of its own, so only the sequencer can divide the tenant's limit.

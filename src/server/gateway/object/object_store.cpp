@@ -8,6 +8,7 @@
 #include "control/placement/price.h"
 #include "net/rpc/call.h"
 #include "runtime/storage_keys.h"
+#include "scheduling/resources/cpu_account.h"
 #include "server/gateway/object/spread_object.h"
 #include "storage/protocol/redundancy_check.h"
 #include "storage/store/key_location.h"
@@ -36,7 +37,8 @@ ObjectStore::ObjectStore(MapClient& maps, const TenantClient& tenants, TenantPol
       meter_(maps.get_client().get_runtime()),
       resources_(maps.get_client().get_runtime(), config.buffer_memory,
                  [this](TenantId tenant, Resource resource, Duration duration) {
-                   if (tenant != kAnonymousTenant) meter_.record_shortage(tenant, resource, duration);
+                   if (tenant != kAnonymousTenant)
+                     meter_.record_shortage(get_account_tenant(tenant), resource, duration);
                  }) {}
 
 void ObjectStore::start_pipeline() {

@@ -1,6 +1,7 @@
 #include "server/gateway/stripe/pipeline.h"
 
 #include "control/placement/price.h"
+#include "scheduling/resources/cpu_account.h"
 
 namespace tierq {
 namespace {
@@ -29,6 +30,10 @@ Duration get_data_cpu_cost(const RequestStep& step) {
 Duration get_cpu_cost(const Requester& requester, const RequestStep& step) {
   return (requester.kind == OperationKind::kWrite ? kWriteCpuCost + get_data_cpu_cost(step) : kReadCpuCost) +
          get_data_cpu_cost(step);
+}
+
+TenantId get_class_account(const Requester& requester) {
+  return get_cpu_account(requester.context.tenant, requester.context.traffic_class);
 }
 
 // Leaves a request that is admitted last a quarter of its time.
@@ -84,7 +89,7 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::acquire_ticket(const Requester& 
   if (!ticket.ok()) co_return ticket;
   if (Status status = check_client_connected(requester.context.cancellation); !status.ok()) co_return status;
   (*ticket)->probe = std::move(probe);
-  if ((*ticket)->is_reserved()) cpu.record_reserved_work(tenant, get_cpu_cost(requester, step));
+  if ((*ticket)->is_reserved()) cpu.record_reserved_work(get_class_account(requester), get_cpu_cost(requester, step));
   co_return ticket;
 }
 
@@ -103,7 +108,8 @@ CpuScheduler::Turn Pipeline::wait_for_cpu(const Requester& requester, const Requ
   // The shards of a read arrive in a later pass, and those of a write leave in one.
   const Duration cost = get_cpu_cost(requester, step);
   const Duration deferred_cost = step.byte_count > kMaxUnbudgetedSize ? cost : Duration::zero();
-  return cpu.wait_for_turn({requester.context.tenant, cost, priority, deadline, deferred_cost});
+  const TenantId account = priority == kSpare ? requester.context.tenant : get_class_account(requester);
+  return cpu.wait_for_turn({account, cost, priority, deadline, deferred_cost});
 }
 
 Task<Result<Lookup>> Pipeline::run_first_round(const Bytes& key, LookupOptions options) const {
@@ -200,7 +206,7 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_read(const Requester& requ
     (*ticket)->correct_price(step.price);
     (*ticket)->probe.set_price(step.price);
     if (Status status = co_await (*ticket)->resume_request(step.deadline); !status.ok()) co_return status;
-    if ((*ticket)->is_reserved()) cpu.record_reserved_work(requester.context.tenant, get_data_cpu_cost(step));
+    if ((*ticket)->is_reserved()) cpu.record_reserved_work(get_class_account(requester), get_data_cpu_cost(step));
   } else {
     ticket = co_await acquire_ticket(requester, step);
   }
