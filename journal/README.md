@@ -635,3 +635,5 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1710](1710-confirmation-and-replay.md) A second commit round, and a gateway that remembers
 - [1780](1780-the-ledger-without-a-leader.md) The ledger without a leader, and deleted parts during an outage
 - [1760](1760-changing-disks-without-a-restart.md) Changing disks without a restart
+- [1770](1770-added-keys.md) Added keys
+- [1771](1771-traffic-classes.md) Traffic classes, and a tenant's own report

@@ -47,7 +47,7 @@ void merge_classes(RunRecord& record) {
     const auto [entry, is_new] =
         latest_targets.try_emplace(part.id, Target{static_cast<std::uint32_t>(record.tenants.size())});
     Target& target = entry->second;
-    if (is_new) record.tenants.push_back(std::move(part));
+    if (is_new) record.tenants.push_back(std::exchange(part, {}));
     TenantRecord& tenant = record.tenants[target.tenant];
     if (!tenant.policies.front().policy.classes.empty()) {
       ClassRecord& added =

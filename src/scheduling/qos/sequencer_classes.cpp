@@ -81,7 +81,10 @@ bool Sequencer::schedule_classes(Tenant& tenant) {
 
 // The flows of a class take turns, because a grant moves its flow to the end of the tenant's queue.
 void Sequencer::grant_class_request(Tenant& tenant, const ClassScheduler::Plan& plan, bool is_reserved) {
-  if (!plan.next) return schedule_tenant(tenant);
+  if (!plan.next) {
+    schedule_tenant(tenant);
+    return;
+  }
   const ClassIndex index = *plan.next;
   Flow* flow = tenant.queue.get_first();
   while (index >= flow->classes.size() || flow->classes[index].demand.count == 0) flow = flow->next;

@@ -68,7 +68,7 @@ void SequencerClient::update_flow(Flow& flow, TimePoint now) {
   }
   // Demand is uneven among the clients, and without a sequencer only the limit share claims can move the limit between
   // them. But replies that wait for a claim would delay all traffic classes alike.
-  flow.limit_share = is_silent_ && !(flow.classes && !flow.classes->rates.empty()) ? 1 : flow.share;
+  flow.limit_share = is_silent_ && (!flow.classes || flow.classes->rates.empty()) ? 1 : flow.share;
   fallback_.update_account(flow, now);
   if (flow.classes) flow.classes->scheduler.update_accounts(flow, fallback_.get_guaranteed_rate(flow));
 }
@@ -167,13 +167,8 @@ void SequencerClient::enqueue(Operation& operation, TimePoint now) {
        window_.get_in_flight() < std::max(window_.get_size(), window_.get_base_window()) * 3 / 2);
   const bool is_uncontended = flow.status.queued_count == 0 && !is_congested_ && is_under_limit && has_room();
   if (!flow.classes || operation.traffic_class >= flow.classes->rates.size()) operation.traffic_class = 0;
-  // Only the sequencer knows what a class has left of its limit, and of its reservation once the tenant's is used.
-  bool needs_grant = false;
-  if (flow.classes) {
-    const ClassRates& rates = flow.classes->scheduler.get_rates(operation.traffic_class);
-    needs_grant =
-        rates.limit > Rate{} || (rates.reservation > Rate{} && flow.rates.reservation > Rate{} && !is_reserved(flow));
-  }
+  // Only the sequencer knows what a class has left of its limit.
+  const bool needs_grant = flow.classes && flow.classes->scheduler.get_rates(operation.traffic_class).limit > Rate{};
   if ((has_overdraft || is_uncontended) && !needs_grant && FairQueue::can_burst(flow, operation.price)) {
     release_operation(flow, operation, is_reserved(flow), now);
     return;
@@ -181,6 +176,17 @@ void SequencerClient::enqueue(Operation& operation, TimePoint now) {
 
   insert_operation(flow, operation, now);
   add_queued(flow, operation);
+  if (!flow.classes || needs_grant || is_silent_) return;
+
+  // Like a tenant under its reservation, such a class needs no grant. The client's share of it must pay for the
+  // operation within one latency allowance, so the savings of many clients add up to no more than the class's.
+  const ClassIndex index = operation.traffic_class;
+  const Cost allowance =
+      get_accrued_service(flow.classes->scheduler.get_rates(index).reservation, get_latency_allowance({}));
+  if (flow.classes->statuses[index].queued_count > 1 || to_double(operation.price) > flow.share * to_double(allowance))
+    return;
+  if (const ClassScheduler::Plan plan = plan_classes(flow); plan.next == index && plan.has_priority)
+    release_planned(flow, index, plan, now);
 }
 
 void SequencerClient::add_queued(Flow& flow, Operation& operation) {
@@ -366,7 +372,7 @@ void SequencerClient::charge_service(Flow& flow, const Operation& operation, Cos
     if (is_reserved) flow.service.reserved += price;
     if (flow.classes) flow.classes->flows[operation.traffic_class].service += price;
   }
-  if (flow.classes && is_silent_) flow.classes->scheduler.charge_service(operation.traffic_class, price);
+  if (flow.classes) flow.classes->scheduler.charge_service(operation.traffic_class, price);
   fallback_.charge_service(flow, price, is_reserved ? price : Cost{});
   record_change(flow);
 }

@@ -17,7 +17,7 @@ void SequencerClient::set_classes(Flow& flow, std::span<const ClassRates> rates,
   if (!flow.classes) {
     flow.classes = std::make_unique<Classes>(now);
     flow.classes->flows[0] = {std::exchange(flow.queue, {}), flow.received, flow.service.total};
-    flow.classes->statuses[0] = {flow.status};
+    flow.classes->statuses[0] = {{flow.status.queued_count, flow.status.queued_price, flow.status.continuation_price}};
     flow.classes->scheduler.add_demand(0,
                                        {static_cast<std::int64_t>(flow.status.queued_count), flow.status.queued_price});
   }

@@ -443,13 +443,14 @@ class ControllerProcess final : public Controller {
         rpc::Access::kClusterOrAdmin, [this](auto request, auto responder) {
           scope_.spawn(forward_credit_query(client_, get_map(), request, responder));
         });
-    register_leader_handler<control::GetTenantOverview>(rpc::Access::kCluster, [this](auto request, auto responder) {
-      const Tenant* tenant = state_.get_tenants().find_by_id(request.tenant);
-      ActivityMonitor& activity = get_leader().get_activity();
-      if (tenant == nullptr) return responder.send_error(absl::PermissionDeniedError("the tenant does not exist"));
-      if (!activity.is_activity_measured()) return responder.send_error(make_unmeasured_error());
-      responder.send_reply(activity.make_tenant_overview(*tenant, runtime_.now()));
-    });
+    register_leader_handler<control::GetTenantOverview>(
+        rpc::Access::kCluster, [this](const auto& request, const auto& responder) {
+          const Tenant* tenant = state_.get_tenants().find_by_id(request.tenant);
+          ActivityMonitor& activity = get_leader().get_activity();
+          if (tenant == nullptr) return responder.send_error(absl::PermissionDeniedError("the tenant does not exist"));
+          if (!activity.is_activity_measured()) return responder.send_error(make_unmeasured_error());
+          responder.send_reply(activity.make_tenant_overview(*tenant, runtime_.now()));
+        });
     register_leader_handler<control::SampleRecords>(rpc::Access::kAdmin, [this](auto request, auto responder) {
       scope_.spawn(sample_records(client_, get_map(), std::move(request), responder));
     });

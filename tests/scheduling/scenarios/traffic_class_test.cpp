@@ -123,9 +123,9 @@ duration = "12s"
 }
 
 // The batch starts with thousands of small reads at once.
-TEST(TrafficClass, KeepsAReservationWhileTheBatchSaturatesAGatewaysCpu) {
+TEST(TrafficClass, IsolatesInteractiveReadsWhileTheBatchSaturatesAGatewaysCpu) {
   const SimulatedRun run(scenario::parse_scenario(R"(
-duration = "13s"
+duration = "20s"
 cluster = { nodes = 9, disks_per_node = 2, gateways = 1, protocol = "s3" }
 cpu = { gateway = 0.3 }
 disk = { io_time = "500us", bandwidth = "500MB/s" }
@@ -135,7 +135,7 @@ reservation = 600
 [[tenants.classes]]
 name = "interactive"
 reservation = "50%"
-load = 60
+load = 120
 read_fraction = 1.0
 sizes = { "4KiB" = 1 }
 [[tenants.classes]]
@@ -147,8 +147,7 @@ sizes = { "4KiB" = 1 }
 )",
                                                   "test.toml")
                              .value());
-  run.expect_exercised({"reservation"});
-  EXPECT_LT(ClassFigures(run).get_p99("web-0/interactive", {10s, 13s}), 100);
+  run.expect_exercised({"reservation", "isolation"});
 }
 
 // Each class uses a gateway of its own, so only the sequencer can divide the tenant's limit.

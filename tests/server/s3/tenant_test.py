@@ -116,7 +116,8 @@ class TenantTest(unittest.TestCase):
         self.assertEqual(len(run_tenant_command("apply", "tenants.toml")["changed"]), 1)
         self.assertEqual(run_tenant_command("apply", "tenants.toml")["unchanged_count"], 1)
         classes = run_tenant_command("class", "set", self.tenant, "ui", "--reservation", "50%")
-        self.assertEqual([(entry["reservation"], entry["limit"]) for entry in classes], [(0, None), (0, 20), (50, None)])
+        rates = [(entry["reservation"], entry["limit"]) for entry in classes]
+        self.assertEqual(rates, [(0, None), (0, 20), (50, None)])
         batch_client = create_client(self.add_key("--class", "batch"))
         ui_key = self.add_key("--class", "ui", "--read-only")
         ui_client = create_client(ui_key)
