@@ -51,7 +51,14 @@ The problem's own load on real processes, with boto3, nine nodes with modeled di
 | No classes | 9.2 and 25.5 ms | 6,073 ms, of three samples | 199 |
 | Two classes | 7.7 and 16.5 ms | 10.5 and 24.2 ms | 198 |
 
-`qos_campaign --classes` adds random classes to a seed, from a separate stream of random numbers.
+`qos_campaign --classes` adds random classes to a seed, from a separate stream of random numbers. Of the 40 small `realistic` seeds from 1 to 44, ten break a promise with classes,
+and none of them `saved`, `answered` or `limit`. Seven of the ten (4, 6, 21, 35, 36, 39, 42) break one without classes too, mostly the same. These are new, and not traced:
+
+| Seed | With classes |
+|---|---|
+| 12 | A class is 2.8 requests below its share by weight. It is the only miss that names a class. |
+| 42 | Nine tenants with classes are up to 9% short, after a gateway's crash and the end of their own saturating load. Their timeout is 1 s. |
+| 16, 44 | `repair_floor` at one disk, and `overload` by 1.5% |
 
 ## Cost
 Instructions under callgrind, for 3 s of 31 tenants without classes at 5,000 S3 requests per second in the simulator, the preload included: 6,041 million before the added keys, the classes and the
