@@ -98,6 +98,9 @@ class Volume {
   virtual std::uint64_t get_free_bytes() = 0;
   [[nodiscard]] virtual std::uint64_t get_file_system_id() const = 0;
 
+  // The size of that file system when the volume was opened, or 0 if it is unknown.
+  [[nodiscard]] virtual std::uint64_t get_size_bytes() const = 0;
+
   // The path, for messages.
   [[nodiscard]] virtual std::string get_name() const = 0;
 };

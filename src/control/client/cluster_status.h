@@ -131,9 +131,9 @@ struct ClusterStatus {
   std::optional<Duration> verification_age;  // No shard of a live node has gone unread for longer.
   std::uint32_t scrub_overdue_node_count = 0;
 
-  // What can still be reserved at `remaining_capacity`. Negative if the cluster would be degraded.
+  // What can still be reserved at `remaining_capacity`. Negative if too much is reserved.
   [[nodiscard]] double get_headroom(double remaining_capacity) const {
-    return (kMaxReservedFraction * remaining_capacity) - total_reservation;
+    return (kMaxReservedFraction * deliverable_fraction * remaining_capacity) - total_reservation;
   }
 
   [[nodiscard]] UpgradeStatus get_upgrade() const {
@@ -149,6 +149,7 @@ struct ClusterStatus {
   // Of the shards, by the samples of this leader. No value during its first minutes.
   std::optional<double> growth_bytes_per_second;
   std::optional<double> days_until_full;  // Of the first node to fill up. No value without growth.
+  double deliverable_fraction = 1;        // Of `capacity`, with the slots where they are now.
 };
 
 struct NodeStatus {

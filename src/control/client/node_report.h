@@ -23,6 +23,8 @@ struct DiskReport {
 
   // The node has lost its index, but this disk has kept its shards. Only until the node serves.
   bool has_retained_shards = false;
+
+  std::uint64_t size_bytes = 0;  // As `DiskWeight::size_bytes`, at the start of the process.
 };
 
 // Of all disks of a node together. For monitoring only.

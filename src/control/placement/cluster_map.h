@@ -65,6 +65,14 @@ struct DiskInfo {
   friend bool operator==(const DiskInfo&, const DiskInfo&) = default;
 };
 
+// A disk's share of the slots is in proportion to the product of these.
+struct DiskWeight {
+  std::uint64_t size_bytes = 0;  // The space for shards, or 0 if it is unknown.
+  float speed_factor = 1;        // Below 1 for a disk that is lastingly slower than the others.
+
+  friend bool operator==(const DiskWeight&, const DiskWeight&) = default;
+};
+
 struct NodeInfo {
   std::string address;  // Empty if no node has registered with this id.
   std::string rack;
@@ -81,7 +89,12 @@ struct NodeInfo {
   // An operator has said that the node will not return from its current outage. Implies `draining`.
   bool is_declared_lost = false;
 
-  std::string zone;  // The failure domain above `rack`. May be empty.
+  std::string zone;                      // The failure domain above `rack`. May be empty.
+  std::vector<DiskWeight> disk_weights;  // By disk index. Missing entries have the default value.
+
+  [[nodiscard]] DiskWeight get_disk_weight(std::size_t index) const {
+    return index < disk_weights.size() ? disk_weights[index] : DiskWeight{};
+  }
 
   [[nodiscard]] bool is_removed() const { return address.empty() && boot_epoch != 0; }
 

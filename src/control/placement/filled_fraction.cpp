@@ -1,7 +1,6 @@
 #include "control/placement/filled_fraction.h"
 
 #include <algorithm>
-#include <numeric>
 #include <vector>
 
 namespace tierq {
@@ -10,8 +9,15 @@ namespace {
 // Reads prefer the less loaded disks, which evens out a smaller difference.
 constexpr double kMinFullRatio = 0.75;
 
-// Returns the number of slots whose data each live disk holds, in ascending order.
-std::vector<std::size_t> count_held_slots(const ClusterMap& map) {
+struct DiskLoad {
+  std::size_t slot_count = 0;  // Whose data the disk holds.
+  double speed = 1;
+
+  [[nodiscard]] double get_load() const { return static_cast<double>(slot_count) / speed; }
+};
+
+// Returns the live disks in ascending order of load.
+std::vector<DiskLoad> list_disk_loads(const ClusterMap& map, const DiskValues& speeds) {
   std::vector<std::vector<std::size_t>> node_counts(map.nodes.size());
   for (std::size_t node = 0; node < map.nodes.size(); ++node) node_counts[node].resize(map.nodes[node].disks.size());
   for (const Group& group : map.groups) {
@@ -23,32 +29,46 @@ std::vector<std::size_t> count_held_slots(const ClusterMap& map) {
         ++node_counts[backfill.source.node][backfill.source.index];
     }
   }
-  std::vector<std::size_t> counts;
+  std::vector<DiskLoad> loads;
   for (std::size_t node = 0; node < node_counts.size(); ++node) {
     for (std::size_t index = 0; index < node_counts[node].size(); ++index) {
-      if (map.is_disk_up({static_cast<NodeId>(node), static_cast<std::uint8_t>(index)}))
-        counts.push_back(node_counts[node][index]);
+      if (map.is_disk_up({static_cast<NodeId>(node), static_cast<std::uint8_t>(index)}) && speeds[node][index] > 0)
+        loads.push_back({node_counts[node][index], speeds[node][index]});
     }
   }
-  std::ranges::sort(counts);
-  return counts;
+  std::ranges::sort(loads, {}, &DiskLoad::get_load);
+  return loads;
+}
+
+// The reference is the first disk after those that hold `slot_fraction` of the slots.
+double compute_usable_fraction(const std::vector<DiskLoad>& loads, double slot_fraction) {
+  double remaining_count = 0;
+  for (const DiskLoad& disk : loads) remaining_count += static_cast<double>(disk.slot_count);
+  if (remaining_count == 0) return 1;
+  remaining_count *= slot_fraction;
+  double full_load = 0;
+  for (auto disk = loads.begin(); disk != loads.end() && remaining_count >= 0; ++disk) {
+    remaining_count -= static_cast<double>(disk->slot_count);
+    full_load = disk->get_load();
+  }
+  double usable_speed = 0;
+  double total_speed = 0;
+  for (const DiskLoad& disk : loads) {
+    const double ratio = disk.get_load() / full_load;
+    usable_speed += disk.speed * (ratio < kMinFullRatio ? ratio : 1);
+    total_speed += disk.speed;
+  }
+  return usable_speed / total_speed;
 }
 
 }  // namespace
 
 double compute_filled_fraction(const ClusterMap& map) {
-  const std::vector<std::size_t> counts = count_held_slots(map);
-  std::vector<std::size_t> sums(counts.size());
-  std::partial_sum(counts.begin(), counts.end(), sums.begin());
-  if (sums.empty() || sums.back() == 0) return 1;
-  // The reference is the disk of the median slot, which is a full one even if most disks are empty.
-  const auto full_count = static_cast<double>(counts[std::ranges::upper_bound(sums, sums.back() / 2) - sums.begin()]);
-  double filled_count = 0;
-  for (const std::size_t count : counts) {
-    const double ratio = static_cast<double>(count) / full_count;
-    filled_count += ratio < kMinFullRatio ? ratio : 1;
-  }
-  return filled_count / static_cast<double>(counts.size());
+  return compute_usable_fraction(list_disk_loads(map, list_speed_factors(map)), 0.5);
+}
+
+double compute_deliverable_fraction(const ClusterMap& map, const DiskValues& speeds) {
+  return compute_usable_fraction(list_disk_loads(map, speeds), 1 - (1.0 / kGroupSize));
 }
 
 }  // namespace tierq

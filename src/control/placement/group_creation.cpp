@@ -47,13 +47,14 @@ class StrideQueue {
 // Chooses the members of one cell's groups: first a rack, then one of its nodes, then one of the node's disks.
 class MemberSelector {
  public:
-  MemberSelector(const ClusterMap& map, const Topology::Cell& cell, const std::vector<double>& targets, Random& random)
-      : map_(map), cell_(cell), random_(random), racks_(random), unused_disks_(map.nodes.size()) {
+  MemberSelector(const ClusterMap& map, const Topology& topology, const Topology::Cell& cell,
+                 const std::vector<double>& targets, Random& random)
+      : map_(map), topology_(topology), cell_(cell), random_(random), racks_(random), unused_disks_(map.nodes.size()) {
     for (const Topology::Rack& rack : cell.racks) {
       StrideQueue& nodes = rack_nodes_.emplace_back(random);
       double rack_target = 0;
       for (const NodeId node : rack) {
-        const double target = targets[node] * static_cast<double>(count_working_disks(map.nodes[node]));
+        const double target = targets[node] * topology.get_node_weight(node);
         nodes.add_entry(target);
         rack_target += target;
       }
@@ -90,6 +91,12 @@ class MemberSelector {
       for (std::size_t index = 0; index < disks.size(); ++index) {
         if (disks[index].is_usable()) unused.push_back(static_cast<std::uint8_t>(index));
       }
+      // A disk takes part in each round with a probability in proportion to its weight.
+      const auto get_weight = [&](std::uint8_t index) { return topology_.get_disk_weight({node, index}); };
+      const double max_weight = get_weight(std::ranges::max(unused, {}, get_weight));
+      std::erase_if(unused, [&](std::uint8_t index) {
+        return get_weight(index) < max_weight && !random_.draw_bool(get_weight(index) / max_weight);
+      });
       random_.shuffle(unused);
     }
     const DiskId disk{node, unused.back()};
@@ -98,6 +105,7 @@ class MemberSelector {
   }
 
   const ClusterMap& map_;
+  const Topology& topology_;
   const Topology::Cell& cell_;
   Random& random_;
   StrideQueue racks_;
@@ -157,7 +165,7 @@ void create_groups(MapEditor& editor, std::uint32_t groups_per_disk, std::uint32
     }
     const std::size_t group_count = divide_rounding_up(disk_count * groups_per_disk, kGroupSize);
     topology.compute_disk_targets(cell, static_cast<double>(group_count), targets);
-    MemberSelector selector(map, cell, targets, random);
+    MemberSelector selector(map, topology, cell, targets, random);
     for (std::size_t index = 0; index < group_count; ++index) {
       Group& group = editor.edit_group(static_cast<GroupId>(map.groups.size()));
       group.disks = selector.select_members();
@@ -177,8 +185,10 @@ std::uint16_t select_cell(const ClusterMap& map) {
   }
   // The new node counts as one disk. Rebalancing moves no slot between cells, so a cell without slots stays unused.
   std::vector<double> disk_counts(cell_count, 1);
-  for (const NodeInfo& node : map.nodes) {
-    if (is_node_eligible(node)) disk_counts[node.cell] += static_cast<double>(count_working_disks(node));
+  const Topology topology(map);
+  for (std::size_t id = 0; id < map.nodes.size(); ++id) {
+    if (is_node_eligible(map.nodes[id]))
+      disk_counts[map.nodes[id].cell] += topology.get_node_weight(static_cast<NodeId>(id));
   }
   std::size_t best = 0;
   for (std::size_t cell = 1; cell < cell_count; ++cell) {

@@ -37,6 +37,10 @@ bool has_other_member_on(const Group& group, std::size_t slot, NodeId node) {
   return false;
 }
 
+double get_max_compared_speed(const ClusterMap& map) {
+  return std::max(1.0, to_seconds(map.disk_profile.get_unit_cost()) / to_seconds(kMinComparedUnitCost));
+}
+
 // The live disks for which `get_speed` is less than half the median, slowest first.
 std::vector<DiskId> find_outliers(const ClusterMap& map, const MemberReports& reports,
                                   double (MemberReports::*get_speed)(DiskId) const) {
@@ -48,8 +52,7 @@ std::vector<DiskId> find_outliers(const ClusterMap& map, const MemberReports& re
     }
   }
   std::ranges::sort(speeds);
-  const double max_speed =
-      std::max(1.0, to_seconds(map.disk_profile.get_unit_cost()) / to_seconds(kMinComparedUnitCost));
+  const double max_speed = get_max_compared_speed(map);
   std::vector<DiskId> slow_disks;
   for (const auto& [speed, disk] : speeds) {
     if (speed >= kSlowDiskFraction * std::min(speeds[speeds.size() / 2].first, max_speed)) break;
@@ -70,6 +73,17 @@ bool has_source(const ClusterMap& map, const MemberReports& reports, GroupId id,
 
 std::vector<DiskId> find_slow_disks(const ClusterMap& map, const MemberReports& reports) {
   return find_outliers(map, reports, &MemberReports::get_relative_speed);
+}
+
+DiskValues list_comparable_speeds(const ClusterMap& map, const MemberReports& reports) {
+  DiskValues speeds(map.nodes.size());
+  for (std::size_t node = 0; node < map.nodes.size(); ++node) {
+    for (std::size_t index = 0; index < map.nodes[node].disks.size(); ++index) {
+      const DiskId disk{static_cast<NodeId>(node), static_cast<std::uint8_t>(index)};
+      speeds[node].push_back(std::min(reports.get_relative_speed(disk), get_max_compared_speed(map)));
+    }
+  }
+  return speeds;
 }
 
 SlotPlanner::SlotPlanner(MapEditor& editor, const MemberReports& reports, std::uint32_t max_moves_per_disk,
@@ -116,7 +130,7 @@ void SlotPlanner::compute_loads() {
       DiskLoad& load = get_load(disk);
       load.tie_break = random_.draw_fraction() * kTieBreakRange;
       const bool is_draining = map_.is_disk_draining(disk);
-      load.excess += load.tie_break - (is_draining ? 0 : targets[node]);
+      load.excess += load.tie_break - (is_draining ? 0 : targets[node] * topology_.get_disk_weight(disk));
       load.accepts_lost_slots = map_.is_disk_up(disk) && !reports_.is_full(disk);
       load.background_speed = reports_.get_background_speed(disk);
       load.accepts_slots = is_eligible && !is_draining && map_.is_disk_up(disk) && !reports_.is_full(disk);
@@ -129,20 +143,21 @@ void SlotPlanner::update_candidates() {
   for (std::size_t node = 0; node < loads_.size(); ++node) update_candidate(static_cast<NodeId>(node));
 }
 
-// Incoming slots count before the excess: otherwise an empty node would become the only target of a repair. A
-// slow or busy disk is the last choice, because the repair would end only when that disk has written its part. Among
+// Incoming slots per weight count before the excess: otherwise an empty node would become the only target of a repair.
+// A slow or busy disk is the last choice, because the repair would end only when that disk has written its part. Among
 // disks with equal slot counts, the best has the most time left by its tenants and by its reads as a source.
 void SlotPlanner::update_candidate(NodeId node) {
   std::optional<Candidate>& best = candidates_[node];
   best.reset();
   for (std::size_t index = 0; index < loads_[node].size(); ++index) {
     const DiskLoad& load = loads_[node][index];
+    const DiskId disk{node, static_cast<std::uint8_t>(index)};
     const Candidate candidate{load.is_slow,
                               load.is_busy,
-                              load.incoming_count,
+                              (load.incoming_count + 1) / topology_.get_disk_weight(disk),
                               std::llround((load.excess - load.tie_break) / kTieBreakRange),
                               load.tie_break - (load.background_speed / (1 + load.source_count)),
-                              {node, static_cast<std::uint8_t>(index)}};
+                              disk};
     if (load.accepts_slots && (!best || candidate < *best)) best = candidate;
   }
 }
@@ -211,8 +226,11 @@ std::vector<NodeId> SlotPlanner::list_required_sources(GroupId id) const {
   return nodes;
 }
 
+// A slow disk that lags behind the writes never becomes complete while it keeps its slots.
 bool SlotPlanner::is_movable(GroupId id, std::size_t slot) const {
-  return map_.groups[id].backfills.empty() && are_members_synced(id) && reports_.is_complete(id, slot);
+  const DiskId disk = map_.groups[id].disks[slot];
+  return map_.groups[id].backfills.empty() && are_members_synced(id) &&
+         (reports_.is_complete(id, slot) || map_.nodes[disk.node].get_disk_weight(disk.index).speed_factor < 1);
 }
 
 // A group with a lost object never becomes complete, which must not keep its members from being drained. Nor does a

@@ -56,6 +56,9 @@ bool has_source(const ClusterMap& map, const MemberReports& reports, GroupId id,
 // The live disks that have less than half the median speed, slowest first.
 std::vector<DiskId> find_slow_disks(const ClusterMap& map, const MemberReports& reports);
 
+// The disks' measured speeds, with a bound above which their differences are noise.
+DiskValues list_comparable_speeds(const ClusterMap& map, const MemberReports& reports);
+
 // Moves slots between disks, for one epoch. It keeps no state between epochs, so a new leader continues the work of its
 // predecessor. The nodes of the map must not change while it exists.
 class SlotPlanner {
@@ -118,7 +121,7 @@ class SlotPlanner {
   };
 
   // The disk of a node that should get the node's next slot. Lower is better.
-  using Candidate = std::tuple<bool, bool, std::uint32_t, std::int64_t, double, DiskId>;
+  using Candidate = std::tuple<bool, bool, double, std::int64_t, double, DiskId>;
   using DiskSet = std::set<std::pair<double, DiskId>>;  // Ordered by excess.
 
   DiskLoad& get_load(DiskId disk) { return loads_[disk.node][disk.index]; }

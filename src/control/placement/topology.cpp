@@ -34,13 +34,15 @@ std::size_t count_working_disks(const NodeInfo& node) {
 
 bool is_node_eligible(const NodeInfo& node) { return !node.out && !node.draining && count_working_disks(node) > 0; }
 
-Topology::Topology(const ClusterMap& map) : map_(map) {
+Topology::Topology(const ClusterMap& map) : map_(map), disk_weights_(compute_disk_weights(map)) {
   std::map<std::string_view, std::size_t> labels;
   std::map<std::pair<std::size_t, std::size_t>, Rack> racks;
   for (std::size_t id = 0; id < map.nodes.size(); ++id) {
     const NodeInfo& node = map.nodes[id];
     rack_indexes_.push_back(node.rack.empty() ? id : labels.try_emplace(node.rack, id).first->second);
-    disk_counts_.push_back(static_cast<double>(count_working_disks(node)));
+    double& node_weight = node_weights_.emplace_back();
+    for (std::size_t index = 0; index < node.disks.size(); ++index)
+      node_weight += node.disks[index].is_usable() ? disk_weights_[id][index] : 0;
     if (node.cell >= cells_.size()) cells_.resize(node.cell + 1);
     if (is_node_eligible(node)) racks[{node.cell, rack_indexes_.back()}].push_back(static_cast<NodeId>(id));
   }
@@ -64,10 +66,14 @@ void Topology::compute_disk_targets(const Cell& cell, double group_count, std::v
   const double rack_limit = group_count * static_cast<double>(cell.max_members_per_rack);
   const auto get_rack_total = [&](const Rack& rack, double level) {
     double total = 0;
-    for (const NodeId node : rack) total += std::min(group_count, level * disk_counts_[node]);
+    for (const NodeId node : rack) total += std::min(group_count, level * node_weights_[node]);
     return total;
   };
-  const double cell_level = find_level(group_count * kGroupSize, group_count, [&](double level) {
+  double max_level = group_count;  // At which every node has a slot of every group.
+  for (const Rack& rack : cell.racks) {
+    for (const NodeId node : rack) max_level = std::max(max_level, group_count / node_weights_[node]);
+  }
+  const double cell_level = find_level(group_count * kGroupSize, max_level, [&](double level) {
     double total = 0;
     for (const Rack& rack : cell.racks) total += std::min(rack_limit, get_rack_total(rack, level));
     return total;
@@ -75,7 +81,7 @@ void Topology::compute_disk_targets(const Cell& cell, double group_count, std::v
   for (const Rack& rack : cell.racks) {
     const double rack_level =
         find_level(rack_limit, cell_level, [&](double level) { return get_rack_total(rack, level); });
-    for (const NodeId node : rack) targets[node] = std::min(rack_level, group_count / disk_counts_[node]);
+    for (const NodeId node : rack) targets[node] = std::min(rack_level, group_count / node_weights_[node]);
   }
 }
 

@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "control/placement/cluster_map.h"
+#include "control/placement/disk_weights.h"
 
 namespace tierq {
 
@@ -37,16 +37,22 @@ class Topology {
     return count_excess_members(group, slot, node) > 0;
   }
 
-  // Divides the slots of `group_count` groups among the nodes of `cell`, and stores each node's share per working disk
-  // in `targets`. All disks get the same share, except where a node would need two slots of a group or a rack more
+  // Divides the slots of `group_count` groups among the nodes of `cell`, and stores each node's slots per unit of
+  // weight in `targets`. That is the same for all, except where a node would need two slots of a group or a rack more
   // than its limit.
   void compute_disk_targets(const Cell& cell, double group_count, std::vector<double>& targets) const;
+
+  [[nodiscard]] double get_disk_weight(DiskId disk) const { return disk_weights_[disk.node][disk.index]; }
+
+  // The sum over the node's working disks.
+  [[nodiscard]] double get_node_weight(NodeId node) const { return node_weights_[node]; }
 
  private:
   const ClusterMap& map_;
   std::vector<Cell> cells_;
   std::vector<std::size_t> rack_indexes_;  // By node. Equal for two nodes exactly if they have the same label.
-  std::vector<double> disk_counts_;
+  DiskValues disk_weights_;
+  std::vector<double> node_weights_;
 };
 
 }  // namespace tierq

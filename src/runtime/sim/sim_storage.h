@@ -15,6 +15,7 @@ namespace tierq {
 struct SimDiskConfig {
   Duration minimum_sync_latency = 100us;  // The latency of each sync is uniform between these two.
   Duration maximum_sync_latency = 300us;
+  std::uint64_t size_bytes = 0;  // As `Volume::get_size_bytes`. Other data may leave `capacity_bytes` far below it.
   std::uint64_t capacity_bytes = 1024 * kGiB;  // For keys, values and the content of files.
   double read_miss_probability = 0;            // That a read finishes only after `read_miss_latency`.
   Duration read_miss_latency = 200us;

@@ -209,6 +209,8 @@ std::uint64_t SimVolume::get_free_bytes() {
   return *directory.capacity_bytes - std::min(directory.get_used_bytes(), *directory.capacity_bytes);
 }
 
+std::uint64_t SimVolume::get_size_bytes() const { return disk_.get_config().size_bytes; }
+
 std::uint64_t SimVolume::get_file_system_id() const { return get_directory().capacity_bytes ? 1 + disk_index_ : 0; }
 
 std::string SimVolume::get_name() const { return fmt::format("disk-{}", disk_index_); }

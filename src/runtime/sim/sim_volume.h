@@ -45,6 +45,7 @@ class SimVolume final : public Volume {
                                               std::uint32_t size) override;
   [[nodiscard]] std::uint64_t get_progress_count() const override { return 0; }
   std::uint64_t get_free_bytes() override;
+  [[nodiscard]] std::uint64_t get_size_bytes() const override;
   [[nodiscard]] std::uint64_t get_file_system_id() const override;
   [[nodiscard]] std::string get_name() const override;
 

@@ -161,6 +161,7 @@ Json describe_status(const ClusterStatus& status) {
       {"capacity",
        {{"effective", status.capacity},
         {"measured", status.unmeasured_node_count == 0 ? Json(status.capacity) : Json()},
+        {"deliverable", status.capacity * status.deliverable_fraction},
         {"nominal", status.nominal_capacity}}},
       {"headroom", describe_headroom(status)},
       {"storage", storage},

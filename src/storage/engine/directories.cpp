@@ -39,6 +39,11 @@ std::uint64_t get_file_system_free_bytes(const FileDescriptor& file) {
   return info.f_files > 0 && info.f_favail < kMinFreeInodeCount ? 0 : info.f_bavail * info.f_frsize;
 }
 
+std::uint64_t get_file_system_size_bytes(const FileDescriptor& file) {
+  struct statvfs info{};
+  return fstatvfs(file.get(), &info) == 0 ? (info.f_blocks - (info.f_bfree - info.f_bavail)) * info.f_frsize : 0;
+}
+
 // RocksDB's own lock tells the users within one process apart by their paths, which now differ.
 Result<PinnedDirectory> PinnedDirectory::pin(const std::filesystem::path& path) {
   FileDescriptor file(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));

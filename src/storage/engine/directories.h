@@ -22,6 +22,9 @@ std::string get_descriptor_path(const FileDescriptor& file);
 // Bytes that the file system of `file` can still take. 0 if it lacks inodes, or after an error.
 std::uint64_t get_file_system_free_bytes(const FileDescriptor& file);
 
+// Its size without the blocks that only root may use. 0 after an error.
+std::uint64_t get_file_system_size_bytes(const FileDescriptor& file);
+
 // An open, locked directory. RocksDB lists and deletes files by path, so it would delete those of a volume that is
 // mounted or moved to its path later. The path of a descriptor always means the same directory.
 class PinnedDirectory {

@@ -68,6 +68,7 @@ class FileVolume final : public ClosableVolume {
   [[nodiscard]] std::uint64_t get_progress_count() const override { return progress_count_; }
   std::uint64_t get_free_bytes() override;
   [[nodiscard]] std::uint64_t get_file_system_id() const override { return device_id_; }
+  [[nodiscard]] std::uint64_t get_size_bytes() const override { return size_bytes_; }
   [[nodiscard]] std::string get_name() const override { return name_; }
 
   std::optional<SharedView> find_cached_range(const std::string& name, std::uint32_t offset,
@@ -102,6 +103,7 @@ class FileVolume final : public ClosableVolume {
   std::string name_;
   FileDescriptor directory_;
   std::uint64_t device_id_ = 0;
+  std::uint64_t size_bytes_ = 0;
   Status open_status_;
   WorkerPool& workers_;
   CachedFiles cached_files_;
@@ -223,6 +225,7 @@ Status FileVolume::open_directory(const VolumeLocation& location) {
   if (error == EACCES || error == ENOTDIR) return absl::FailedPreconditionError(std::generic_category().message(error));
   if (error != 0) return convert_errno(error, name_);
   device_id_ = info.st_dev;
+  size_bytes_ = get_file_system_size_bytes(directory_);
   if (flock(directory_.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK)
     return absl::FailedPreconditionError("another process or disk holds its lock");
   return absl::OkStatus();

@@ -112,6 +112,30 @@ class PlacementTest : public testing::Test, public MemberReports {
   bool are_targets_synced_ = false;
 };
 
+TEST_F(PlacementTest, SlotsFollowTheProductOfSizeAndSpeedFactor) {
+  add_nodes(24, 3);
+  for (NodeId node = 0; node < 24; ++node) {
+    const std::uint64_t size = (node % 2 == 0 ? 1 : 2) * kGiB;
+    editor_.edit_node(node).disk_weights = {{size}, {4 * size}, {2 * size, 0.5F}};
+  }
+  create_map();
+  const auto expect_proportional_counts = [&] {
+    const DiskValues weights = compute_disk_weights(get_map());
+    const std::map<DiskId, int> counts = count_disk_slots(get_map());
+    double total_weight = 0;
+    for (const auto& [disk, count] : counts) total_weight += weights[disk.node][disk.index];
+    for (const auto& [disk, count] : counts)
+      EXPECT_NEAR(count, 7200 * weights[disk.node][disk.index] / total_weight, 1.01);
+  };
+  expect_proportional_counts();
+  EXPECT_NEAR(count_disk_slots(get_map()).at({1, 1}), 8 * count_disk_slots(get_map()).at({0, 2}), 9);
+  EXPECT_EQ(run_moves(), 0);
+
+  set_out(1, true);
+  run_moves();
+  expect_proportional_counts();
+}
+
 class CreationTest : public PlacementTest, public testing::WithParamInterface<int> {};
 
 TEST_P(CreationTest, BalancesDisksAndNeedsNoRebalancing) {

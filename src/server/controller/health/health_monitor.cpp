@@ -5,6 +5,7 @@
 #include <set>
 
 #include "control/placement/failure_domains.h"
+#include "control/placement/filled_fraction.h"
 #include "server/controller/health/headroom.h"
 #include "server/controller/membership/membership.h"
 
@@ -140,6 +141,10 @@ double HealthMonitor::get_capacity() const {
   return capacity;
 }
 
+double HealthMonitor::get_deliverable_fraction() const {
+  return compute_deliverable_fraction(map_, list_comparable_speeds(map_, reports_));
+}
+
 void HealthMonitor::describe_nodes(ClusterStatus& status) const {
   status.min_node_epoch = map_.epoch;
   for (std::size_t id = 0; id < map_.nodes.size(); ++id) {
@@ -266,6 +271,7 @@ ClusterStatus HealthMonitor::make_status() const {
                        .is_mass_failure = maps_.is_mass_failure(),
                        .is_repair_late = repair_pacer_.is_late()};
   describe_nodes(status);
+  status.deliverable_fraction = get_deliverable_fraction();
   describe_disks(status);
   describe_groups(status);
   const bool is_whole = status.groups_by_missing_count[0] == status.group_count && status.unchecked_slot_count == 0;

@@ -26,6 +26,9 @@ class HealthMonitor {
   // In I/O units per second.
   [[nodiscard]] double get_capacity() const;
 
+  // The part of that which the placement of the slots can deliver. Reservations are admitted against it.
+  [[nodiscard]] double get_deliverable_fraction() const;
+
   [[nodiscard]] double get_repair_share() const { return repair_pacer_.get_share(); }
 
   [[nodiscard]] RepairSettings get_repair_settings() const {

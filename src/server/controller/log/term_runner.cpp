@@ -204,6 +204,8 @@ void TermRunner::run_tick() {
   if (is_leader() && !is_isolated()) leader_->get_maps().advance_time(elapsed);
   leader_->send_due_replies();
   leader_->get_health().take_sample(now);
+  if (const std::optional<StorageUsage> usage = leader_->get_health().get_storage().estimate_cluster_usage())
+    leader_->get_maps().sample_disk_speeds(usage->shard_bytes);
   leader_->get_activity().take_sample(now);
   work_signal_.notify();
 }

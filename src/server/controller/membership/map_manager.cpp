@@ -184,6 +184,10 @@ void MapManager::advance_time(Duration elapsed) {
   }
 }
 
+void MapManager::sample_disk_speeds(std::uint64_t stored_bytes) {
+  if (weights_.take_sample(get_map(), reports_, stored_bytes, runtime_.now())) request_plan();
+}
+
 Liveness MapManager::compute_liveness(NodeId node, Liveness current) const {
   Liveness liveness = detector_.compute_liveness(node, current);
   // The heartbeats of a node that is held down do not restart its `out_timeout`, but only an outage makes it go out.
@@ -271,12 +275,19 @@ std::optional<MapDelta> MapManager::plan_epoch() {
       for (std::size_t index = 0; index < get_map().nodes[id].disks.size(); ++index)
         rolled_back_disks.insert({id, static_cast<std::uint8_t>(index)});
     }
+    for (std::size_t index = 0; index < heartbeat.report.disks.size(); ++index) {
+      const DiskId disk{id, static_cast<std::uint8_t>(index)};
+      const DiskInfo& reported = heartbeat.report.disks[index].info;
+      if (!get_map().has_disk(disk) || get_map().nodes[id].disks[index].store_id != reported.store_id)
+        weights_.mark_new_disk(disk);
+    }
     register_process(editor_, heartbeat);
     flap_damper_.reset_node(id);
     record_heartbeat(std::move(heartbeat));
   }
   update_liveness();
   const std::set<DiskId> emptied_disks = update_disks(editor_, reports_, std::move(rolled_back_disks));
+  weights_.update_weights(editor_, reports_, runtime_.now());
   if (editor_.has_edited_nodes()) reports_.record_node_change(editor_.get_next_epoch());
   update_placement(emptied_disks);
   update_intervals();

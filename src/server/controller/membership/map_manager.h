@@ -10,6 +10,7 @@
 #include "server/controller/membership/failure_detector.h"
 #include "server/controller/membership/flap_damper.h"
 #include "server/controller/membership/node_observation.h"
+#include "server/controller/membership/weight_tracker.h"
 
 namespace tierq {
 
@@ -28,6 +29,9 @@ class MapManager {
 
   // Adds `elapsed` to the nodes' silence.
   void advance_time(Duration elapsed);
+
+  // Compares the disks' speeds with their weights. `stored_bytes` is the size of all shards.
+  void sample_disk_speeds(std::uint64_t stored_bytes);
 
   // Call when this leader serves again after a gap in its term, in which the nodes may have turned to other
   // controllers.
@@ -79,6 +83,7 @@ class MapManager {
   FailureDetector detector_;
   FlapDamper flap_damper_;
   CutOffDetector cut_off_detector_;
+  WeightTracker weights_;
   ReportTable reports_;
   std::map<NodeId, control::Heartbeat> registrations_;
   Epoch min_write_epoch_ = 0;
