@@ -37,6 +37,8 @@ Outages::Outages(const history::RunRecord& record) {
     states_.push_back({.begin = time, .nodes = {nodes.begin(), nodes.end()}, .disks = {disks.begin(), disks.end()}});
   }
   for (const history::GroupChange& change : record.samples.groups) {
+    if (change.group >= groups_.size() && change.time > record.samples.groups.front().time)
+      split_time_ = std::min(split_time_, change.time);
     if (change.group >= groups_.size()) groups_.resize(change.group + 1);
     groups_[change.group].push_back(change);
   }
@@ -114,7 +116,7 @@ bool Outages::holds_data(NodeId node, Duration time) const {
 }
 
 const history::GroupChange* Outages::find_members(GroupId group, Duration time) const {
-  if (group >= groups_.size() || groups_[group].empty()) return nullptr;
+  if (group >= groups_.size() || groups_[group].empty() || time >= split_time_) return nullptr;
   const auto& changes = groups_[group];
   const auto next = std::ranges::upper_bound(changes, time, {}, &history::GroupChange::time);
   return next == changes.begin() ? &changes.front() : &*std::prev(next);

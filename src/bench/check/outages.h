@@ -57,6 +57,7 @@ class Outages {
   std::vector<Interval> no_intervals_;
   std::vector<State> states_;
   std::vector<std::vector<history::GroupChange>> groups_;
+  Duration split_time_ = Duration::max();  // A key has the group of before this time.
 };
 
 }  // namespace tierq::check

@@ -129,6 +129,9 @@ class SimCluster {
 
   void set_disk_declared_empty(NodeId node, bool is_declared) { nodes_.at(node).is_declared_empty = is_declared; }
 
+  // For the controllers' later processes.
+  void set_groups_per_disk(std::uint32_t count) { config_.controller.groups_per_disk = count; }
+
   SimDisk& get_node_disk(NodeId node) { return nodes_.at(node).disk; }
 
   // Returns the index of the leading controller, ignoring those that are paused or isolated.

@@ -121,6 +121,8 @@ struct NodeReport {
   bool is_scrub_overdue = false;             // That age exceeds the node's `scrub_interval`.
 
   std::vector<UncertainSlot> uncertain_slots;  // Of any member of the node's groups.
+
+  bool is_ready_for_split = false;  // The node has prepared the split that is pending in `map_epoch`.
 };
 
 }  // namespace tierq

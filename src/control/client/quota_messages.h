@@ -29,6 +29,7 @@ struct ListGroupBytes {
   struct Reply {
     std::vector<GroupBytes> groups;
     std::optional<LedgerState> ledger;  // No value from a node of version 0.6.0.
+    std::uint8_t split_count = 0;       // Of the node's map.
   };
 };
 
@@ -42,7 +43,8 @@ struct SumTenantBytes {
 
   std::vector<GroupId> groups;
   std::optional<std::vector<TenantId>> tenants;  // No value selects all. Only gateways of version 0.6.0 set it.
-  Duration change_window{};  // `kMaxUsageChangeAge` selects the changes since the last ledger of the node.
+  Duration change_window{};      // `kMaxUsageChangeAge` selects the changes since the last ledger of the node.
+  std::uint8_t split_count = 0;  // Must be that of the node's map.
 };
 
 struct GetUsageLedger {

@@ -42,6 +42,19 @@ std::int64_t UsageLedger::get_byte_count(TenantId tenant) const {
   return entry != totals.end() && entry->tenant == tenant ? entry->byte_count : 0;
 }
 
+// A ledger from a later map names the parent of each of its groups instead.
+void UsageLedger::apply_splits(const ClusterMap& map) {
+  const std::size_t common_count = map.get_initial_group_count() << std::min(split_count, map.split.count);
+  if (std::exchange(split_count, map.split.count) == map.split.count) return;
+  for (FrozenGroups& entry : frozen) {
+    for (const GroupId group : std::exchange(entry.groups, {})) {
+      for (std::size_t half = group % common_count; half < map.groups.size(); half += common_count)
+        entry.groups.push_back(static_cast<GroupId>(half));
+    }
+    std::ranges::sort(entry.groups);
+  }
+}
+
 LedgerUpdate::LedgerUpdate(UsageLedger previous, bool has_previous, std::size_t group_count)
     : group_classes_(group_count, static_cast<std::uint8_t>(previous.frozen.size())) {
   TenantBytesSum counted_bytes;

@@ -47,8 +47,19 @@ struct FrozenGroups {
 struct UsageLedger {
   [[nodiscard]] std::int64_t get_byte_count(TenantId tenant) const;
 
+  // The id under which `frozen` names the group of a key with `key_hash`. `map` may have had more or fewer splits.
+  [[nodiscard]] GroupId get_group(const ClusterMap& map, std::uint64_t key_hash) const {
+    return static_cast<GroupId>(static_cast<std::uint32_t>(key_hash) % (map.get_initial_group_count() << split_count));
+  }
+
+  // Names both halves of the frozen groups for each split that `map` has had since.
+  void apply_splits(const ClusterMap& map);
+
   TenantBytesList totals;            // Including `frozen`.
   std::vector<FrozenGroups> frozen;  // Disjoint, and oldest first.
+
+  wire::Format4Marker format4_marker;
+  std::uint8_t split_count = 0;  // Of the map in which `frozen` names the groups.
 
   friend bool operator==(const UsageLedger&, const UsageLedger&) = default;
 };

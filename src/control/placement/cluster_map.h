@@ -132,6 +132,15 @@ struct Group {
   friend bool operator==(const Group&, const Group&) = default;
 };
 
+// A split doubles the number `n` of groups: half of the keys of group `g` go to group `g + n`, on the same disks.
+struct SplitState {
+  std::uint8_t count = 0;   // Of the splits so far.
+  Epoch epoch = 0;          // Of the last split.
+  bool is_pending = false;  // The nodes prepare for the next split.
+
+  friend bool operator==(const SplitState&, const SplitState&) = default;
+};
+
 struct ClusterMap {
   std::uint64_t cluster_id = 0;  // Drawn when the first controller starts. Never 0 in a map with an epoch.
   Epoch epoch = 0;
@@ -150,14 +159,19 @@ struct ClusterMap {
 
   std::uint32_t format_version = kPreviousFormatVersion;
 
+  SplitState split;
+
+  // The number of groups before any split.
+  [[nodiscard]] std::size_t get_initial_group_count() const { return groups.size() >> split.count; }
+
   // Until then, no process stores or requires anything that version 0.6.0 cannot read or answer.
   [[nodiscard]] bool is_upgrade_finalized() const { return format_version >= kCurrentFormatVersion; }
 
-  // The last epoch in which a member of the group was replaced or restarted. A node votes only on requests that carry
-  // the same group epoch as its own map.
+  // The last epoch in which a member of the group was replaced or restarted, or the group was split. A node votes only
+  // on requests that carry the same group epoch as its own map.
   [[nodiscard]] Epoch get_group_epoch(GroupId group_id) const {
     const Group& group = groups[group_id];
-    Epoch result = 0;
+    Epoch result = split.epoch;
     for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
       result = std::max({result, group.join_epochs[slot], nodes[group.disks[slot].node].boot_epoch});
     }

@@ -45,6 +45,7 @@ bool apply_updates(ClusterMap& map, const MapDelta& delta) {
     if (update.id > group_count || !is_valid(update.group, disk_counts)) return false;
     if (update.id == group_count) ++group_count;
   }
+  if (delta.split.count >= 32 || group_count % (std::size_t{1} << delta.split.count) != 0) return false;
   map.cluster_id = delta.cluster_id;
   map.epoch = delta.epoch;
   map.creation_epoch = delta.creation_epoch;
@@ -52,6 +53,7 @@ bool apply_updates(ClusterMap& map, const MapDelta& delta) {
   map.tombstone_epoch = delta.tombstone_epoch;
   map.disk_profile = delta.disk_profile;
   map.format_version = delta.format_version;
+  map.split = delta.split;
   map.nodes.resize(disk_counts.size());
   map.groups.resize(group_count);
   for (const NodeUpdate& update : delta.nodes) map.nodes[update.id] = update.info;
@@ -68,7 +70,8 @@ MapDelta make_empty_delta(const ClusterMap& map) {
           .min_write_epoch = map.min_write_epoch,
           .tombstone_epoch = map.tombstone_epoch,
           .disk_profile = map.disk_profile,
-          .format_version = map.format_version};
+          .format_version = map.format_version,
+          .split = map.split};
 }
 
 bool apply_delta(ClusterMap& map, const MapDelta& delta) {

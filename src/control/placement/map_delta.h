@@ -31,6 +31,7 @@ struct MapDelta {
 
   wire::Format4Marker format4_marker;
   std::uint32_t format_version = kPreviousFormatVersion;
+  SplitState split;
 };
 
 // Returns a delta with the scalar fields of `map` and no updates.

@@ -49,11 +49,11 @@ inline Duration get_urgent_interval(const ClusterMap& map) {
 }
 
 // Tenants are spread over a few placement groups, about one per 700 disks, so that a gateway's messages carry many
-// tenants each. The number of placement groups never changes.
+// tenants each. They are among the initial groups, so a split changes none.
 inline std::vector<GroupId> select_claim_groups(const ClusterMap& map) {
-  std::vector<GroupId> groups(std::clamp<std::size_t>(map.groups.size() / 8192, 1, 16));
+  std::vector<GroupId> groups(std::clamp<std::size_t>(map.get_initial_group_count() / 8192, 1, 16));
   for (std::size_t index = 0; index < groups.size(); ++index) {
-    groups[index] = static_cast<GroupId>(index * (map.groups.size() / groups.size()));
+    groups[index] = static_cast<GroupId>(index * (map.get_initial_group_count() / groups.size()));
   }
   return groups;
 }

@@ -50,10 +50,8 @@ std::vector<std::string> find_ignored_settings(const ControllerConfig& config, c
   compare("disk.io_time", format_seconds(config.disk_profile.io_time), format_seconds(map.disk_profile.io_time));
   compare("disk.bandwidth", fmt::format("{}B/s", config.disk_profile.bytes_per_second),
           fmt::format("{}B/s", map.disk_profile.bytes_per_second));
-  if (placement) {
-    compare("groups_per_disk", std::to_string(config.groups_per_disk), std::to_string(placement->groups_per_disk));
+  if (placement)
     compare("scatter_width", std::to_string(config.scatter_width), std::to_string(placement->scatter_width));
-  }
   return descriptions;
 }
 

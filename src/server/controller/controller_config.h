@@ -23,10 +23,10 @@ struct ControllerConfig {
   // These take effect once, when the cluster is created.
   DiskProfile disk_profile;
   std::uint32_t initial_node_count = kGroupSize;  // The groups are created when this many nodes are up.
-  std::uint32_t groups_per_disk = 100;
-  std::uint32_t scatter_width = 0;  // The number of nodes that share groups with one node; 0 for all.
+  std::uint32_t scatter_width = 0;                // The number of nodes that share groups with one node; 0 for all.
   std::uint32_t initial_format_version = kCurrentFormatVersion;  // Tests of upgrades lower it.
 
+  std::uint32_t groups_per_disk = 100;    // At creation. The groups split when far fewer are left.
   Duration out_timeout = 60s;             // From a node's failure to the start of its repair.
   Duration mass_failure_timeout = 15min;  // Replaces a shorter `out_timeout` while many nodes are down at once.
   Duration repair_deadline{};             // From the start of repair to its end. Zero means none.

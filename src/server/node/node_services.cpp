@@ -13,7 +13,7 @@ constexpr Duration kFileCheckInterval = 400ms;
 NodeServices::NodeServices(Environment environment, const Policy& policy)
     : environment_(std::move(environment)),
       storage_(environment_.storage, environment_.runtime),
-      records_(storage_),
+      records_(storage_, GroupLayout(environment_.maps.get_map())),
       dirty_keys_(storage_, environment_.maps.get_map().epoch),
       disks_(environment_.config, environment_.maps.get_map().disk_profile, environment_.runtime, storage_, policy,
              std::move(environment_.logs)),
@@ -57,7 +57,7 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
   const auto handle_change = [this](WriteBatch& batch, MembershipInterval membership_interval, std::string_view key,
                                     const Record& previous, const Record& record) {
     inventory_.stage_dirty_key(batch, membership_interval, key, previous, record);
-    collection_index_.stage_change(batch, membership_interval, key, previous, record);
+    collection_index_.stage_change(batch, records_.get_stored_interval(membership_interval), key, previous, record);
     usage_service_.log_change(membership_interval, key, previous, record);
   };
   records_.set_handlers(
@@ -78,7 +78,12 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
 
 void NodeServices::handle_map_change(const MapChanges& changes) {
   if (state_.maps.get_map().is_upgrade_finalized()) records_.enable_format4();
+  if (const ClusterMap& map = state_.maps.get_map(); map.split.count != records_.get_layout().get_split_count()) {
+    records_.apply_split(GroupLayout(map));
+    voted_epochs_.handle_split();
+  }
   memberships_.update_memberships(changes, environment_.metadata.store_ids);
+  split_preparer_.handle_map_change();
   substitutes_.handle_map_change(changes);
   merge_service_.handle_map_change(changes);
   voted_epochs_.handle_map_change();
@@ -142,6 +147,7 @@ void NodeServices::fill_report(NodeReport& report) {
   report.disks.resize(disks_.get_disk_count());  // An added disk has its store id before that is durable.
   report.disks.front().info.replacement_tag = volume_changer_.get_replacement_tag();
   report.map_epoch = state_.maps.get_map().epoch;
+  report.is_ready_for_split = split_preparer_.is_ready();
   report.write_count = storage_.get_durable_write_count();
   report.swept_epoch = state_.maps.get_map().min_write_epoch;
   const DeviceMonitor& device = storage_.get_device();

@@ -5,6 +5,7 @@
 #include "scheduling/share/share_server.h"
 #include "server/node/catch_up/merge_queue.h"
 #include "server/node/catch_up/merge_service.h"
+#include "server/node/catch_up/split_preparer.h"
 #include "server/node/catch_up/substitute_tracker.h"
 #include "server/node/disks/shard_migrator.h"
 #include "server/node/disks/volume_changer.h"
@@ -99,6 +100,7 @@ class NodeServices {
   Scrubber scrubber_;
   ShardMigrator migrator_{state_};
   Sweeper sweeper_;
+  SplitPreparer split_preparer_{state_, environment_.request_heartbeat};
   SubstituteTracker substitutes_{state_, environment_.server, [this] { sweeper_.request_required_merges(); }};
   TailStripeCollector tail_stripe_collector_{state_};
   CollectionIndex collection_index_{state_.runtime, storage_, environment_.server};

@@ -14,6 +14,7 @@ struct RestoreRecords {
   MembershipInterval membership_interval;  // The member's.
   RecordPage page;
   VotedEpochs voted_epochs;
+  std::uint8_t split_count = 0;  // Of the map by which the pages select the keys of the group.
 };
 
 // Shards have been added, so the node examines its postponed keys again.

@@ -51,7 +51,7 @@ bool LossDetector::has_changed(GroupId group, const GroupHolders& entry) const {
   const ClusterMap& map = maps_.get_map();
   const bool is_all = group == kAllGroups;
   for (GroupId id = is_all ? 0 : group; id < (is_all ? map.groups.size() : group + 1); ++id) {
-    if (map.get_group_epoch(id) > entry.epoch) return true;
+    if (id >= map.groups.size() || map.get_group_epoch(id) > entry.epoch) return true;
   }
   return std::ranges::any_of(entry.holders, [&](const Holder& holder) {
     if (!map.has_disk(holder.disk)) return true;

@@ -249,7 +249,8 @@ class LookupRound {
       request_.notice = index < options_.notified_count ? options_.notice : IoNotice{};
       calls_.start_call(index, maps_.get_node_peer(disk.node), request_);
       // A new member may not vote yet, and its refusal would cost a second round trip.
-      if (maps_.get_map().groups[location_.get_group()].has_backfill(location_.get_slot(index))) ++target_count;
+      if (maps_.get_map().groups[location_.get_group(maps_.get_map())].has_backfill(location_.get_slot(index)))
+        ++target_count;
     }
   }
 
@@ -267,7 +268,7 @@ class LookupRound {
   [[nodiscard]] const Record& get_newest() const { return candidates_[newest_index_].record; }
 
   [[nodiscard]] bool is_map_changed() const {
-    return maps_.get_map().get_group_epoch(location_.get_group()) != request_.group_epoch;
+    return maps_.get_map().get_group_epoch(location_.get_group(maps_.get_map())) != request_.group_epoch;
   }
 
   [[nodiscard]] bool needs_shard_load() const {

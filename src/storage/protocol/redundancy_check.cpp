@@ -32,7 +32,8 @@ RedundancyCheck::RedundancyCheck(StripeRestorer& restorer, const Bytes& key, Rec
       runtime_(maps_.get_client().get_runtime()),
       key_(key),
       record_(record),
-      losses_(maps_) {}
+      losses_(maps_),
+      group_count_(maps_.get_map().groups.size()) {}
 
 GroupId RedundancyCheck::find_group(std::string_view key) const {
   return KeyLocation(key, maps_.get_map().groups.size()).get_group();
@@ -153,6 +154,9 @@ Task<Status> RedundancyCheck::restore_stripes(Cursor& cursor, IoContext context,
 Task<Status> RedundancyCheck::restore_redundancy(IoContext context, std::optional<Duration> stripe_timeout) {
   for (int pass_count = 0; !is_superseded_; ++pass_count) {
     suspect_groups_.merge(co_await losses_.take_suspect_groups(context.deadline));
+    // The suspect groups may be named as before a split, or a pass may have skipped the stripes of their other halves.
+    if (const std::size_t count = maps_.get_map().groups.size(); std::exchange(group_count_, count) != count)
+      discard_counts();
     if (suspect_groups_.empty()) break;
     if (pass_count == kMaxPassCount)
       co_return absl::UnavailableError("nodes kept failing while the shards of the write were being counted");

@@ -70,6 +70,7 @@ class RedundancyCheck {
   Record& record_;
   std::vector<Part> parts_;
   LossDetector losses_;
+  std::size_t group_count_;  // Of the map at the last check.
   GroupSet suspect_groups_;  // Their stripes have to be counted.
   bool is_committed_ = false;
   bool is_superseded_ = false;

@@ -221,7 +221,8 @@ class WriteRound {
   std::size_t get_deficit(const DomainSpread& spread) {
     const std::size_t deficit = is_protectable_.value_or(true) ? spread.get_deficit() : 0;
     if (deficit > 0 && !is_protectable_)
-      is_protectable_ = is_group_protectable(maps_.get_map(), maps_.get_map().groups[location_.get_group()]);
+      is_protectable_ =
+          is_group_protectable(maps_.get_map(), maps_.get_map().groups[location_.get_group(maps_.get_map())]);
     return is_protectable_.value_or(true) ? deficit : 0;
   }
 

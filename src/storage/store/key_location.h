@@ -13,10 +13,20 @@ class KeyLocation {
  public:
   KeyLocation(std::string_view key, std::size_t group_count)
       : hash_(mix_bits(compute_crc32c(key))),
-        group_(static_cast<GroupId>(static_cast<std::uint32_t>(hash_) % group_count)) {}
+        group_(select_group(hash_, group_count)),
+        group_count_(static_cast<std::uint32_t>(group_count)) {}
 
   [[nodiscard]] std::uint64_t get_hash() const { return hash_; }
   [[nodiscard]] GroupId get_group() const { return group_; }
+
+  // The group in `map`, whose groups may have split since the construction.
+  [[nodiscard]] GroupId get_group(const ClusterMap& map) const {
+    return map.groups.size() == group_count_ ? group_ : select_group(hash_, map.groups.size());
+  }
+
+  static GroupId select_group(std::uint64_t hash, std::size_t group_count) {
+    return static_cast<GroupId>(static_cast<std::uint32_t>(hash) % group_count);
+  }
 
   // Shards rotate over the slots by key, so that parity and small objects spread evenly inside a group.
   [[nodiscard]] std::size_t get_slot(std::size_t shard_index) const {
@@ -28,7 +38,7 @@ class KeyLocation {
 
   // The member that `shard_index` belongs to.
   [[nodiscard]] DiskId get_member(const ClusterMap& map, std::size_t shard_index) const {
-    return map.groups[group_].disks[get_slot(shard_index)];
+    return map.groups[get_group(map)].disks[get_slot(shard_index)];
   }
 
  private:
@@ -36,6 +46,7 @@ class KeyLocation {
 
   std::uint64_t hash_;
   GroupId group_;
+  std::uint32_t group_count_;
 };
 
 }  // namespace tierq

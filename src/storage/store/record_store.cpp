@@ -18,6 +18,9 @@ Bytes make_confirmation_key(MembershipInterval membership_interval, std::string_
   return make_storage_key(KeySpace::kConfirmation, membership_interval.group, membership_interval.join_epoch, key);
 }
 
+// Bounds the records that a scan visits, including those of other groups, as a multiple of the page's size.
+constexpr std::size_t kMaxVisitFactor = 8;
+
 constexpr std::size_t kMaxMigrationBatchSize = 4096;
 constexpr std::size_t kMaxMigratedConfirmationCount = 256;
 
@@ -42,6 +45,22 @@ Result<Record> decode_record(std::string_view value) {
   return std::move(*record);
 }
 
+// A malformed record counts as a version that no other member has, so a merge comes across it.
+Record decode_counted_record(std::string_view value) {
+  return decode_record(value).value_or(Record{.version = {.counter = 1}});
+}
+
+// Leaves the object key in `storage_key`.
+MembershipInterval consume_stored_interval(std::string_view& storage_key) {
+  storage_key.remove_prefix(1);
+  return {consume_key_part<GroupId>(storage_key), consume_key_part<Epoch>(storage_key)};
+}
+
+MembershipInterval find_key_interval(const GroupLayout& layout, MembershipInterval stored_interval,
+                                     std::string_view key) {
+  return {layout.find_group(stored_interval.group, key), stored_interval.join_epoch};
+}
+
 }  // namespace
 
 RecordDigests RecordPage::compute_digest() const {
@@ -58,26 +77,72 @@ std::vector<Bytes> RecordStore::Batch::list_keys() const {
 }
 
 Status RecordStore::load_usage() {
-  is_usage_exact_ = usage_.load_counters(storage_);
+  is_usage_exact_ = usage_.load_counters(storage_, layout_.get_split_count());
   if (is_usage_exact_) return absl::OkStatus();
   WriteBatch batch;
   const auto flush_batch = [&] { storage_.write(std::exchange(batch, {}), [](const Status& /*status*/) {}); };
   UsageCounters::stage_invalidation(batch);
   const Bytes prefix = make_storage_key(KeySpace::kRecord);
   Status status = storage_.scan(prefix, get_prefix_end(prefix), [&](std::string_view key, auto value) {
-    key.remove_prefix(prefix.size());
-    const MembershipInterval membership_interval{consume_key_part<GroupId>(key), consume_key_part<Epoch>(key)};
-    // A malformed record counts as a version that no other member has, so a merge comes across it.
-    const Record record = decode_record(value).value_or(Record{.version = {.counter = 1}});
-    usage_.count_record(membership_interval, key, record, 1);
+    const MembershipInterval membership_interval = consume_stored_interval(key);
+    const Record record = decode_counted_record(value);
+    usage_.count_record(find_key_interval(layout_, membership_interval, key), key, record, 1);
+    usage_.discard_changes();
     if (record.is_tombstone()) batch.put(make_tombstone_key(membership_interval, record.version.epoch, key), {});
     if (batch.mutations.size() >= kMaxMigrationBatchSize) flush_batch();
     return true;
   });
   is_usage_exact_ = status.ok();
-  if (is_usage_exact_) usage_.stage_all(batch);
+  if (is_usage_exact_) usage_.stage_all(batch, layout_.get_split_count());
   flush_batch();
   return status;
+}
+
+void RecordStore::Recount::count_record(MembershipInterval stored_interval, std::string_view key, const Record& record,
+                                        std::int64_t factor) {
+  usage.count_record(find_key_interval(layout, stored_interval, key), key, record, factor);
+  usage.discard_changes();
+}
+
+bool RecordStore::advance_recount(GroupLayout layout, std::size_t max_count) {
+  const Bytes prefix = make_storage_key(KeySpace::kRecord);
+  if (!recount_ || recount_->layout.get_split_count() != layout.get_split_count())
+    recount_ = Recount{.layout = layout, .cursor = prefix};
+  Recount& recount = *recount_;
+  if (!recount.cursor) return true;
+  const Bytes begin = std::exchange(recount.cursor, std::nullopt).value_or(Bytes());
+  const Status status = storage_.scan(begin, get_prefix_end(prefix), [&](std::string_view key, auto value) {
+    if (max_count-- == 0) {
+      recount.cursor = Bytes(key);
+      return false;
+    }
+    const MembershipInterval stored_interval = consume_stored_interval(key);
+    if (!is_staged(stored_interval, key)) recount.count_record(stored_interval, key, decode_counted_record(value), 1);
+    return true;
+  });
+  recount.has_failed = recount.has_failed || !status.ok();
+  for (const auto& [key, staged] : staged_) {  // Sums do not depend on the iteration order.
+    const Bytes storage_key = make_record_key(key.first, key.second);
+    if (storage_key >= begin && (!recount.cursor || storage_key < *recount.cursor))
+      recount.count_record(key.first, key.second, staged.record, 1);
+  }
+  return !recount.cursor;
+}
+
+bool RecordStore::prepare_split(std::size_t max_count) {
+  return advance_recount(layout_.make_next_layout(), max_count);
+}
+
+void RecordStore::apply_split(GroupLayout layout) {
+  advance_recount(layout, std::numeric_limits<std::size_t>::max());
+  Recount recount = std::exchange(recount_, std::nullopt).value_or(Recount());
+  layout_ = layout;
+  usage_ = std::move(recount.usage);
+  is_usage_exact_ = is_usage_exact_ && !recount.has_failed;
+  Batch batch;
+  usage_.stage_all(batch.writes_, layout_.get_split_count());
+  if (!is_usage_exact_) UsageCounters::stage_invalidation(batch.writes_);
+  write_batch(std::move(batch), [](const Status& /*status*/) {});
 }
 
 void RecordStore::correct_summary(MembershipInterval membership_interval, const UsageCounters& counted) {
@@ -92,6 +157,7 @@ std::optional<RecordDigests> RecordStore::compute_digest(MembershipInterval memb
   if (!is_usage_exact_) return std::nullopt;
   RecordDigests digests = usage_.get_membership_interval_summary(membership_interval).digests;
   for (const Bytes& key : excluded_keys) {
+    if (!layout_.contains_key(membership_interval.group, key)) continue;
     const Result<Record> record = get_latest_record(membership_interval, key);
     if (!record.ok()) return std::nullopt;
     digests.add_record(key, *record, -1);
@@ -108,6 +174,7 @@ Result<RecordPage> RecordStore::get_records(MembershipInterval membership_interv
   RecordPage page;
   std::size_t byte_count = 0;
   for (const Bytes& key : keys) {
+    if (!layout_.contains_key(membership_interval.group, key)) continue;
     if (byte_count >= kMaxPageBytes) {
       page.next_key = key;
       break;
@@ -121,13 +188,14 @@ Result<RecordPage> RecordStore::get_records(MembershipInterval membership_interv
 }
 
 Result<Record> RecordStore::get_record(MembershipInterval membership_interval, std::string_view key) {
+  membership_interval = get_stored_interval(membership_interval);
   if (const Record* cached = cache_.find_record(membership_interval, key)) return *cached;
   const auto value = storage_.get(make_record_key(membership_interval, key));
-  if (!value.ok()) return report_error(membership_interval, value.status());
+  if (!value.ok()) return report_error(find_key_interval(layout_, membership_interval, key), value.status());
   const std::optional<Bytes>& encoded = *value;
   if (!encoded) return Record{};
   Result<Record> record = load_record(membership_interval, key, *encoded);
-  if (!record.ok()) return report_error(membership_interval, record.status());
+  if (!record.ok()) return report_error(find_key_interval(layout_, membership_interval, key), record.status());
   const StagedKey staged_key(membership_interval, key);
   if (!staged_.contains(staged_key)) cache_.store_record(membership_interval, staged_key.second, *record);
   return record;
@@ -145,24 +213,29 @@ Result<Record> RecordStore::load_record(MembershipInterval membership_interval, 
 
 std::optional<Bytes> RecordStore::find_uncached_key(MembershipInterval membership_interval,
                                                     std::string_view key) const {
+  membership_interval = get_stored_interval(membership_interval);
   if (cache_.find_record(membership_interval, key) != nullptr) return std::nullopt;
   return make_record_key(membership_interval, key);
 }
 
 Result<RecordPage> RecordStore::scan_records(MembershipInterval membership_interval, std::string_view begin,
                                              std::size_t max_count) {
-  const Bytes prefix = make_record_key(membership_interval, {});
+  const MembershipInterval stored_interval = get_stored_interval(membership_interval);
+  const Bytes prefix = make_record_key(stored_interval, {});
   RecordPage page;
+  std::size_t visit_count = 0;
   std::size_t byte_count = 0;
   Status status;
-  status.Update(storage_.scan(make_record_key(membership_interval, begin), get_prefix_end(prefix),
+  status.Update(storage_.scan(make_record_key(stored_interval, begin), get_prefix_end(prefix),
                               [&](std::string_view key, std::string_view value) {
                                 key.remove_prefix(prefix.size());
-                                if (page.records.size() >= max_count || byte_count >= kMaxPageBytes) {
+                                const bool is_in_group = layout_.contains_key(membership_interval.group, key);
+                                if (!is_in_group && visit_count++ / kMaxVisitFactor < max_count) return true;
+                                if (!is_in_group || page.records.size() >= max_count || byte_count >= kMaxPageBytes) {
                                   page.next_key = Bytes(key);
                                   return false;
                                 }
-                                Result<Record> record = load_record(membership_interval, key, value);
+                                Result<Record> record = load_record(stored_interval, key, value);
                                 status.Update(record.status());
                                 if (record.ok()) page.records.push_back({Bytes(key), std::move(*record)});
                                 byte_count += key.size() + value.size();
@@ -190,6 +263,7 @@ Result<Version> RecordStore::get_latest_version(MembershipInterval membership_in
 }
 
 Result<Record> RecordStore::get_latest_record(MembershipInterval membership_interval, std::string_view key) {
+  membership_interval = get_stored_interval(membership_interval);
   if (const auto staged = staged_.find(StagedKey(membership_interval, key)); staged != staged_.end())
     return staged->second.record;
   return get_record(membership_interval, key);
@@ -197,6 +271,7 @@ Result<Record> RecordStore::get_latest_record(MembershipInterval membership_inte
 
 void RecordStore::stage_record(Batch& batch, MembershipInterval membership_interval, std::string_view key,
                                const Record& record, bool is_new_key) {
+  membership_interval = get_stored_interval(membership_interval);
   stage_value(batch, membership_interval, key, record);
   const Record previous = track_mutation(batch, {membership_interval, Bytes(key)}, record, is_new_key);
   stage_segment_checks(batch.writes_, key, previous, record);
@@ -222,19 +297,22 @@ void RecordStore::stage_unlisting(Batch& batch, std::string_view key) {
 
 void RecordStore::stage_erasure(Batch& batch, MembershipInterval membership_interval, std::string_view key,
                                 bool erase_from_index) {
+  membership_interval = get_stored_interval(membership_interval);
   track_mutation(batch, {membership_interval, Bytes(key)}, Record{}, /*is_new_key=*/false);
   batch.writes_.erase(make_record_key(membership_interval, key));
   if (!is_format4_enabled_) batch.writes_.erase(make_confirmation_key(membership_interval, key));
   if (erase_from_index) stage_unlisting(batch, key);
 }
 
-void RecordStore::stage_sync_marker(Batch& batch, MembershipInterval membership_interval) {
-  batch.writes_.put(make_storage_key(KeySpace::kSyncMarker, membership_interval.group),
+void RecordStore::stage_sync_marker(Batch& batch, MembershipInterval membership_interval) const {
+  batch.writes_.put(make_storage_key(KeySpace::kSyncMarker, layout_.list_state_ids(membership_interval.group).front()),
                     wire::encode(membership_interval.join_epoch));
 }
 
 Status RecordStore::stage_purge(Batch& batch, MembershipInterval membership_interval, Epoch purge_epoch,
                                 std::size_t max_count, std::optional<Bytes>& cursor) {
+  const GroupId group = membership_interval.group;
+  membership_interval = get_stored_interval(membership_interval);
   const Bytes begin = std::max(make_tombstone_key(membership_interval, 0, {}), cursor.value_or(""));
   const std::size_t prefix_size = make_tombstone_key(membership_interval, 0, {}).size();
   std::vector<Bytes> keys;
@@ -246,6 +324,7 @@ Status RecordStore::stage_purge(Batch& batch, MembershipInterval membership_inte
                                   return !cursor;
                                 });
   for (const Bytes& key : keys) {
+    if (!layout_.contains_key(group, key)) continue;
     // A staged record replaces the tombstone, and removes it from the queue.
     if (staged_.contains(StagedKey(membership_interval, key))) continue;
     const Result<Record> record = get_record(membership_interval, key);
@@ -264,13 +343,18 @@ Record RecordStore::track_mutation(Batch& batch, StagedKey key, const Record& re
     if (!previous.ok() && std::exchange(is_usage_exact_, false)) UsageCounters::stage_invalidation(batch.writes_);
     staged.record = std::move(previous).value_or(Record{});
   }
-  usage_.count_record(membership_interval, name, staged.record, -1);
-  usage_.count_record(membership_interval, name, record, 1);
+  const MembershipInterval key_interval = find_key_interval(layout_, membership_interval, name);
+  usage_.count_record(key_interval, name, staged.record, -1);
+  usage_.count_record(key_interval, name, record, 1);
+  if (recount_ && (!recount_->cursor || make_record_key(membership_interval, name) < *recount_->cursor)) {
+    recount_->count_record(membership_interval, name, staged.record, -1);
+    recount_->count_record(membership_interval, name, record, 1);
+  }
   if (staged.record.is_tombstone())
     batch.writes_.erase(make_tombstone_key(membership_interval, staged.record.version.epoch, name));
   if (record.is_tombstone()) batch.writes_.put(make_tombstone_key(membership_interval, record.version.epoch, name), {});
-  recent_changes_.add_key(membership_interval, name);
-  if (handlers_.on_change) handlers_.on_change(batch.writes_, membership_interval, name, staged.record, record);
+  recent_changes_.add_key(key_interval, name);
+  if (handlers_.on_change) handlers_.on_change(batch.writes_, key_interval, name, staged.record, record);
   ++staged.mutation_count;
   batch.staged_keys_.push_back(std::move(key));
   return std::exchange(staged.record, record);
@@ -290,6 +374,7 @@ void RecordStore::finish_mutation(const StagedKey& key, bool is_durable) {
 }
 
 void RecordStore::confirm_record(MembershipInterval membership_interval, const Bytes& key, Version version) {
+  membership_interval = get_stored_interval(membership_interval);
   confirmations_.emplace_back(StagedKey(membership_interval, key), version);
 }
 
@@ -326,6 +411,7 @@ void RecordStore::migrate_confirmations() {
 // Whoever then finds it set, and needs it durable, waits for an empty batch.
 void RecordStore::stage_confirmation(Batch& batch, MembershipInterval membership_interval, std::string_view key,
                                      const Record& record) {
+  membership_interval = get_stored_interval(membership_interval);
   stage_value(batch, membership_interval, key, record);
   const StagedKey staged_key(membership_interval, key);
   cache_.confirm_record(membership_interval, staged_key.second, record.version);
@@ -361,18 +447,19 @@ Result<bool> RecordStore::has_sync_marker(MembershipInterval membership_interval
 }
 
 Result<std::optional<Epoch>> RecordStore::find_sync_marker(GroupId group) {
-  const auto value = storage_.get(make_storage_key(KeySpace::kSyncMarker, group));
-  if (!value.ok()) return value.status();
-  return wire::decode<Epoch>(value->value_or(""));
+  for (const GroupId id : layout_.list_state_ids(group)) {
+    const auto value = storage_.get(make_storage_key(KeySpace::kSyncMarker, id));
+    if (!value.ok()) return value.status();
+    if (value->has_value()) return wire::decode<Epoch>(value->value_or(""));
+  }
+  return std::nullopt;
 }
 
 Result<std::optional<MembershipInterval>> RecordStore::find_membership_interval(MembershipInterval begin) {
   std::optional<MembershipInterval> membership_interval;
   Status status = storage_.scan(make_record_key(begin, {}), get_prefix_end(make_storage_key(KeySpace::kRecord)),
                                 [&](std::string_view key, std::string_view /*value*/) {
-                                  key.remove_prefix(1);
-                                  membership_interval = MembershipInterval{.group = consume_key_part<GroupId>(key),
-                                                                           .join_epoch = consume_key_part<Epoch>(key)};
+                                  membership_interval = consume_stored_interval(key);
                                   return false;
                                 });
   if (!status.ok()) return status;

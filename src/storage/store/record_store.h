@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "runtime/storage.h"
+#include "storage/store/group_layout.h"
 #include "storage/store/recent_changes.h"
 #include "storage/store/record_cache.h"
 #include "storage/store/usage_counters.h"
@@ -22,7 +23,8 @@ struct RecordPage {
   [[nodiscard]] RecordDigests compute_digest() const;
 };
 
-// A node's version records. Reads return durable records only.
+// A node's version records. Reads return durable records only. The membership intervals that descend from one by splits
+// share its stored keys.
 class RecordStore {
   using StagedKey = std::pair<MembershipInterval, Bytes>;
 
@@ -49,12 +51,26 @@ class RecordStore {
     std::function<void(MembershipInterval, const Status&)> on_data_loss;
   };
 
-  explicit RecordStore(Storage& storage) : storage_(storage) {}
+  explicit RecordStore(Storage& storage, GroupLayout layout = {}) : storage_(storage), layout_(layout) {}
 
   void set_handlers(Handlers handlers) { handlers_ = std::move(handlers); }
 
   // Call before the first mutation. Storage without counters has its records counted and its tombstones queued, once.
   Status load_usage();
+
+  // Counts up to `max_count` further records by the groups of the next split. Returns true once all are counted.
+  bool prepare_split(std::size_t max_count);
+  void cancel_split() { recount_.reset(); }
+
+  // Changes the counters to the groups of `layout`. Blocks to count the records that `prepare_split` has not.
+  void apply_split(GroupLayout layout);
+
+  [[nodiscard]] const GroupLayout& get_layout() const { return layout_; }
+
+  // The one under which the records of `membership_interval` are stored.
+  [[nodiscard]] MembershipInterval get_stored_interval(MembershipInterval membership_interval) const {
+    return {layout_.get_initial_group(membership_interval.group), membership_interval.join_epoch};
+  }
 
   // Replaces a membership interval's counters that include records which the storage has lost. The next start counts
   // the tenants' sums over all membership intervals again.
@@ -80,7 +96,7 @@ class RecordStore {
 
   // Null if `get_record` would ask the storage. The pointer is valid until the next call of a non-const method.
   [[nodiscard]] const Record* find_cached_record(MembershipInterval membership_interval, std::string_view key) const {
-    return cache_.find_record(membership_interval, key);
+    return cache_.find_record(get_stored_interval(membership_interval), key);
   }
 
   // For a caller that is about to read `count` records several times.
@@ -92,9 +108,10 @@ class RecordStore {
   [[nodiscard]] std::optional<Bytes> find_uncached_key(MembershipInterval membership_interval,
                                                        std::string_view key) const;
 
-  // `keys` is sorted. Absent keys are left out.
+  // `keys` is sorted. Absent keys and those of other groups are left out.
   Result<RecordPage> get_records(MembershipInterval membership_interval, std::span<const Bytes> keys);
 
+  // After a split, a truncated page may have fewer than `max_count` records, or none.
   Result<RecordPage> scan_records(MembershipInterval membership_interval, std::string_view begin,
                                   std::size_t max_count);
 
@@ -108,7 +125,7 @@ class RecordStore {
   // The record, the version and the rank that the key has once all staged mutations are durable.
   Result<Record> get_latest_record(MembershipInterval membership_interval, std::string_view key);
   [[nodiscard]] bool is_staged(MembershipInterval membership_interval, std::string_view key) const {
-    return staged_.contains(StagedKey(membership_interval, key));
+    return staged_.contains(StagedKey(get_stored_interval(membership_interval), key));
   }
   Result<Version> get_latest_version(MembershipInterval membership_interval, std::string_view key);
 
@@ -116,7 +133,7 @@ class RecordStore {
   void stage_record(Batch& batch, MembershipInterval membership_interval, std::string_view key, const Record& record,
                     bool is_new_key);
   void stage_erasure(Batch& batch, MembershipInterval membership_interval, std::string_view key, bool erase_from_index);
-  static void stage_sync_marker(Batch& batch, MembershipInterval membership_interval);
+  void stage_sync_marker(Batch& batch, MembershipInterval membership_interval) const;
 
   // Requires that the latest record of `key` is a tombstone, and that a read quorum holds it or a higher record.
   static void stage_unlisting(Batch& batch, std::string_view key);
@@ -150,7 +167,7 @@ class RecordStore {
   // The join epoch of the last membership interval in which the node has caught up in `group`.
   Result<std::optional<Epoch>> find_sync_marker(GroupId group);
 
-  // The first membership interval at or after `begin` that has a record.
+  // The first stored interval at or after `begin` that has a record.
   Result<std::optional<MembershipInterval>> find_membership_interval(MembershipInterval begin);
 
   // The lowest epoch of a record that is staged but not durable.
@@ -161,6 +178,20 @@ class RecordStore {
     Record record;  // The default value for an erasure.
     std::uint32_t mutation_count = 0;
   };
+
+  // The counters for another layout, of the latest records whose storage keys are below `cursor`.
+  struct Recount {
+    GroupLayout layout;
+    std::optional<Bytes> cursor;  // No value once all records are counted.
+    UsageCounters usage;
+    bool has_failed = false;
+
+    void count_record(MembershipInterval stored_interval, std::string_view key, const Record& record,
+                      std::int64_t factor);
+  };
+
+  // Starts over if the last call had another `layout`. Returns true once all records are counted.
+  bool advance_recount(GroupLayout layout, std::size_t max_count);
 
   // Returns the record that `record` replaces.
   Record track_mutation(Batch& batch, StagedKey key, const Record& record, bool is_new_key);
@@ -173,6 +204,8 @@ class RecordStore {
   Status report_error(MembershipInterval membership_interval, Status status) const;
 
   Storage& storage_;
+  GroupLayout layout_;
+  std::optional<Recount> recount_;
   Handlers handlers_;
   absl::flat_hash_map<StagedKey, StagedRecord> staged_;
   std::vector<std::pair<StagedKey, Version>> confirmations_;  // Not staged yet.

@@ -13,6 +13,10 @@ namespace {
 // trusted either, because they can include records that were lost with a table.
 constexpr std::string_view kMarkerValue = "4";
 
+Bytes make_marker_value(std::uint8_t split_count) {
+  return Bytes(kMarkerValue) + (split_count == 0 ? "" : "/" + std::to_string(split_count));
+}
+
 // The four kinds of keys differ in length.
 Bytes make_marker_key() { return make_storage_key(KeySpace::kUsage); }
 Bytes make_counter_key(TenantId tenant) { return make_storage_key(KeySpace::kUsage, tenant); }
@@ -82,13 +86,13 @@ void MembershipIntervalBytes::add_bytes(TenantId tenant, std::int64_t change) {
   if (tenant_bytes == 0) tenants.erase(tenant);
 }
 
-bool UsageCounters::load_counters(Storage& storage) {
+bool UsageCounters::load_counters(Storage& storage, std::uint8_t split_count) {
   bool is_valid = false;
   const Status status =
       storage.scan(make_marker_key(), get_prefix_end(make_marker_key()), [&](std::string_view key, auto value) {
         key.remove_prefix(1);
         if (key.empty()) {
-          is_valid = value == kMarkerValue;
+          is_valid = value == make_marker_value(split_count);
         } else if (is_valid && key.size() == sizeof(TenantId)) {
           is_valid = decode_counter(value, tenants_[consume_key_part<TenantId>(key)]);
         } else if (is_valid && key.size() == sizeof(GroupId) + sizeof(Epoch)) {
@@ -159,11 +163,23 @@ void UsageCounters::stage_changes(WriteBatch& batch) {
   changed_bytes_.clear();
 }
 
-void UsageCounters::stage_all(WriteBatch& batch) {
+void UsageCounters::stage_all(WriteBatch& batch, std::uint8_t split_count) {
   batch.erase_range(make_marker_key(), get_prefix_end(make_marker_key()));
-  batch.put(make_marker_key(), Bytes(kMarkerValue));
+  batch.put(make_marker_key(), make_marker_value(split_count));
+  discard_changes();
+  for (const auto& [id, summary] : membership_intervals_) changed_membership_intervals_.push_back(id);
+  for (const auto& [id, usage] : tenants_) changed_tenants_.push_back(id);
+  for (const auto& [id, bytes] : membership_interval_bytes_) {
+    for (const auto& [tenant, byte_count] : bytes.tenants) changed_bytes_.emplace_back(id, tenant);
+  }
   stage_changes(batch);
   changed_bytes_.shrink_to_fit();
+}
+
+void UsageCounters::discard_changes() {
+  changed_membership_intervals_.clear();
+  changed_tenants_.clear();
+  changed_bytes_.clear();
 }
 
 void UsageCounters::stage_invalidation(WriteBatch& batch) { batch.erase(make_marker_key()); }

@@ -33,8 +33,8 @@ struct MembershipIntervalBytes {
 // the records, so a start reads no record.
 class UsageCounters {
  public:
-  // Returns false if `storage` has no valid counters.
-  bool load_counters(Storage& storage);
+  // Returns false if `storage` has no valid counters for the groups after `split_count` splits.
+  bool load_counters(Storage& storage, std::uint8_t split_count = 0);
 
   // Adds `record` to the sums, or removes it if `factor` is -1.
   void count_record(MembershipInterval membership_interval, std::string_view key, const Record& record,
@@ -47,7 +47,10 @@ class UsageCounters {
   void stage_changes(WriteBatch& batch);
 
   // Replaces all stored counters, and marks them as valid.
-  void stage_all(WriteBatch& batch);
+  void stage_all(WriteBatch& batch, std::uint8_t split_count = 0);
+
+  // For counters that only `stage_all` will store.
+  void discard_changes();
 
   // Makes the next start count the records again.
   static void stage_invalidation(WriteBatch& batch);

@@ -32,6 +32,11 @@ foreach(seed RANGE 1 6)
   set_tests_properties(FaultCampaign.reboots_seed_${seed} PROPERTIES LABELS campaign)
 endforeach()
 
+foreach(seed RANGE 1 12)
+  add_test(NAME FaultCampaign.splits_seed_${seed} COMMAND fault_campaign --first-seed ${seed} --part splits)
+  set_tests_properties(FaultCampaign.splits_seed_${seed} PROPERTIES LABELS campaign)
+endforeach()
+
 foreach(part quotas parts partitions)
   add_test(NAME FaultCampaign.${part} COMMAND fault_campaign --count 16 --part ${part})
   set_tests_properties(FaultCampaign.${part} PROPERTIES LABELS campaign)

@@ -21,6 +21,11 @@ constexpr Duration kMaxRequestDuration = kMaxCommitDelay + 2s;
 // A read from a hung device fails after 1 s, and may then meet the second one.
 constexpr Duration kHangRequestTimeout = 4s;
 
+struct Variant {
+  bool has_volume_faults = false;
+  bool has_splits = false;
+};
+
 // All periods are a few seconds, so that collection, replacement and the faults overlap.
 SimClusterConfig draw_config(Random& random) {
   SimClusterConfig config{.simulator = {.seed = random.draw_bits()},
@@ -58,10 +63,12 @@ Status end_round(SimCluster& cluster, RegisterClient& client, FaultSchedule& fau
   return status;
 }
 
-Status run_fault_round(SimCluster& cluster, RegisterClient& client, FaultSchedule& faults, Random& random) {
+Status run_fault_round(SimCluster& cluster, RegisterClient& client, FaultSchedule& faults, bool has_splits,
+                       Random& random) {
   start_all_workers(cluster, client);
   for (int index = 0; index < kFaultsPerRound; ++index) {
     run_random_time(cluster, random);
+    if (has_splits && index % (kFaultsPerRound / 2) == 0) faults.split_groups();
     faults.apply_random_fault();
   }
   return end_round(cluster, client, faults);
@@ -132,21 +139,22 @@ Status run_corruption_and_retirement_rounds(SimCluster& cluster, RegisterClient&
 }
 
 Status run_rounds(SimCluster& cluster, RegisterClient& client, DurabilityChecker& checker,
-                  const SimClusterConfig& config, bool has_volume_faults, Random& random) {
+                  const SimClusterConfig& config, Variant variant, Random& random) {
   for (std::uint32_t key = 0; key < kKeyCount; ++key) {
     if (Status status = client.write_key(key, client.draw_layout()); !status.ok()) return status;
   }
   FaultSchedule faults(cluster, config, checker, random.draw_bits(),
                        {.on_stop = [&](std::size_t gateway) { client.excuse_pending_requests(gateway); },
                         .on_start = [&](std::size_t gateway) { client.start_workers(gateway, kWorkersPerGateway); }});
-  if (has_volume_faults) faults.enable_volume_faults();
+  if (variant.has_volume_faults) faults.enable_volume_faults();
   client.set_max_commit_delay(random.draw_bool(0.3) ? kMaxCommitDelay : 20ms);
   OperatorMistakes mistakes(cluster);
   for (int round = 0; round < kRoundCount; ++round) {
     mistakes.save_control_state();
-    if (Status status = run_fault_round(cluster, client, faults, random); !status.ok()) return status;
+    if (Status status = run_fault_round(cluster, client, faults, variant.has_splits, random); !status.ok())
+      return status;
   }
-  if (has_volume_faults) cluster.get_simulator().run_task(cluster.get_admin().finalize_upgrade()).IgnoreError();
+  if (variant.has_volume_faults) cluster.get_simulator().run_task(cluster.get_admin().finalize_upgrade()).IgnoreError();
   checker.set_enabled(false);  // The operator takes volumes away and brings them back, which is not a loss.
   if (Status status = run_mistake_round(cluster, client, faults, mistakes, random); !status.ok()) return status;
   checker.set_enabled(true);
@@ -164,7 +172,7 @@ Status run_rounds(SimCluster& cluster, RegisterClient& client, DurabilityChecker
 }
 
 CampaignResult run_on_cluster(const SimClusterConfig& config, std::uint64_t seed, Random& random,
-                              bool has_volume_faults = false) {
+                              Variant variant = {}) {
   const std::unique_ptr<Policy> policy = make_policy("tierq").value();
   SimCluster cluster(config, *policy);
   if (const Status status = cluster.start(); !status.ok()) return {status};
@@ -176,8 +184,11 @@ CampaignResult run_on_cluster(const SimClusterConfig& config, std::uint64_t seed
   client.set_checker(checker);
   ConditionalClient conditional_client(cluster, checker, tenant->id, seed);
   client.set_extra_step([&](std::size_t gateway) { return conditional_client.run_step(gateway); });
-  Status liveness = run_rounds(cluster, client, checker, config, has_volume_faults, random);
+  Status liveness = run_rounds(cluster, client, checker, config, variant, random);
   if (liveness.ok()) liveness = conditional_client.read_all_keys();
+  if (liveness.ok() && variant.has_splits &&
+      cluster.get_controller(cluster.find_leader().value_or(0)).get_map().split.count == 0)
+    liveness = absl::InternalError("the groups have never split");
   cluster.get_simulator().cancel_all_tasks();
   CampaignResult result = summarize_run(cluster, client, checker);
   result.add_failure(conditional_client.check_history());
@@ -225,7 +236,14 @@ CampaignResult run_log_campaign(std::uint64_t seed) {
   Random random(mix_bits(seed));
   SimClusterConfig config = draw_config(random);
   if (random.draw_bool(0.5)) config.controller.initial_format_version = kPreviousFormatVersion;
-  return run_on_cluster(config, seed, random, /*has_volume_faults=*/true);
+  return run_on_cluster(config, seed, random, {.has_volume_faults = true});
+}
+
+CampaignResult run_split_campaign(std::uint64_t seed) {
+  Random random(mix_bits(mix_bits(seed)));
+  SimClusterConfig config = draw_config(random);
+  config.controller.groups_per_disk = 2;
+  return run_on_cluster(config, seed, random, {.has_volume_faults = random.draw_bool(0.3), .has_splits = true});
 }
 
 }  // namespace tierq::campaign

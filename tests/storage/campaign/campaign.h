@@ -37,6 +37,10 @@ CampaignResult run_device_campaign(std::uint64_t seed);
 // clusters migrate from format 3 during the faults.
 CampaignResult run_log_campaign(std::uint64_t seed);
 
+// The same on modeled disks, where the groups split up to four times during the faults. Nodes crash around the splits,
+// miss them, and are rolled back to before them.
+CampaignResult run_split_campaign(std::uint64_t seed);
+
 // Runs outages of nodes and gateways under long writes and retrying S3 clients, on a cluster whose sweeps may be too
 // rare to hide a missed repair. The operator replaces disks whenever the status is healthy. At the end two nodes are
 // destroyed, and every key must have its last acknowledged value.

@@ -55,7 +55,7 @@ DurabilityChecker::DurabilityChecker(SimCluster& cluster, const SimClusterConfig
     : cluster_(cluster),
       tenant_(tenant),
       inspector_(cluster, config.node.disk_count,
-                 cluster.get_controller(cluster.find_leader().value_or(0)).get_map().groups.size()) {
+                 cluster.get_controller(cluster.find_leader().value_or(0)).get_map().get_initial_group_count()) {
   tasks_.spawn(poll_health());
 }
 

@@ -45,6 +45,30 @@ void FaultSchedule::apply_random_fault() {
   }
 }
 
+void FaultSchedule::split_groups() {
+  log_fault("split", "all groups");
+  cluster_.set_groups_per_disk(groups_per_disk_ *= 2);
+  for (std::size_t index = 0; index < cluster_.get_controller_count(); ++index)
+    restart_process(cluster_.get_controller_process(index));
+  const auto find_split = [&]() -> std::optional<SplitState> {
+    const std::optional<std::size_t> leader = cluster_.find_leader();
+    return leader ? std::optional(cluster_.get_controller(*leader).get_map().split) : std::nullopt;
+  };
+  Simulator& simulator = cluster_.get_simulator();
+  // The faults hit processes with either map, some of them before they have stored the new one.
+  const auto apply_faults = [&](std::size_t count) {
+    for (; count > 0; --count) {
+      simulator.run_for(random_.draw_duration(0ms, random_.draw_bool(0.7) ? 2ms : 30ms));
+      apply_random_fault();
+    }
+  };
+  if (!simulator.run_until([&] { return find_split().value_or(SplitState()).is_pending; }, 5s)) return;
+  const std::uint8_t split_count = find_split().value_or(SplitState()).count;
+  apply_faults(random_.draw_below(2));
+  if (simulator.run_until([&] { return find_split().value_or(SplitState()).count > split_count; }, 5s))
+    apply_faults(1 + random_.draw_below(5));
+}
+
 std::vector<SimProcess*> FaultSchedule::list_processes() {
   std::vector<SimProcess*> processes;
   for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {

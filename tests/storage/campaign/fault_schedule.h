@@ -28,6 +28,10 @@ class FaultSchedule {
   // Makes most later losses of data hit one volume of a node, and finalizes a pending upgrade at a random time.
   void enable_volume_faults() { has_volume_faults_ = true; }
 
+  // Blocking. Restarts the controllers with twice the `groups_per_disk`, and applies faults around the moments at which
+  // the split becomes pending and happens.
+  void split_groups();
+
   // Kills, pauses or isolates a node that has no fault yet.
   void stop_random_node();
 
@@ -123,6 +127,7 @@ class FaultSchedule {
   std::set<DiskId> failed_disks_;
   std::set<DiskId> slow_disks_;
   std::size_t added_node_count_ = 0;
+  std::uint32_t groups_per_disk_ = config_.controller.groups_per_disk;
   bool has_volume_faults_ = false;
 };
 

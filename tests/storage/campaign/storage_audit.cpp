@@ -16,11 +16,12 @@ namespace {
 
 using Copies = std::map<Bytes, std::vector<Record>>;
 
-Copies read_group(SimCluster& cluster, const Group& group, GroupId group_id) {
+Copies read_group(SimCluster& cluster, const ClusterMap& map, GroupId group_id) {
+  const Group& group = map.groups[group_id];
   Copies copies;
   for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
     if (cluster.get_node_process(group.disks[slot].node).is_crashed()) continue;
-    RecordStore records(cluster.get_node_storage(group.disks[slot].node));
+    RecordStore records(cluster.get_node_storage(group.disks[slot].node), GroupLayout(map));
     for (std::optional<Bytes> begin = Bytes(); begin;) {
       RecordPage page = records.scan_records({group_id, group.join_epochs[slot]}, *begin, 1000).value();
       for (KeyedRecord& entry : page.records) copies[entry.key].push_back(std::move(entry.record));
@@ -96,8 +97,7 @@ Result<StorageAudit> audit_storage(SimCluster& cluster) {
   if (!map.ok()) return map.status();
   StorageAudit audit = count_all_entries(cluster);
   Copies all_copies;
-  for (GroupId group = 0; group < map->groups.size(); ++group)
-    all_copies.merge(read_group(cluster, map->groups[group], group));
+  for (GroupId group = 0; group < map->groups.size(); ++group) all_copies.merge(read_group(cluster, *map, group));
   std::set<Bytes> missing_tail_stripes = list_required_tail_stripes(all_copies);
   for (const auto& [key, copies] : all_copies) {
     const Record& newest = find_newest(copies);

@@ -34,7 +34,7 @@ TEST_F(FormatTest, StoresRecords) {
   const Record record{
       .version = {1, 2, 3}, .exists = true, .layout = Layout::for_size(4), .locations = {{5, {6, 7}}}, .metadata = "m"};
   records.stage_record(batch, {8, 9}, "k", record, true);
-  RecordStore::stage_sync_marker(batch, {8, 9});
+  records.stage_sync_marker(batch, {8, 9});
   records.write_batch(std::move(batch), [](const Status&) {});
   EXPECT_EQ(records.get_latest_version({8, 9}, "k").value(), record.version);
   EXPECT_FALSE(records.get_record({8, 9}, "k")->exists) << "a record must be invisible until it is durable";

@@ -221,7 +221,10 @@ void HealthMonitor::describe_groups(ClusterStatus& status) const {
       // After a restart, a member is incomplete until it has checked its shards, although it may lack none.
       const NodeReport* report =
           is_up && !group.has_backfill(slot) ? reports_.find_membership_report(id, slot) : nullptr;
-      if (report != nullptr && std::ranges::binary_search(report->unchecked_groups, id)) {
+      const NodeReport* last_report = is_up ? reports_.find_report(group.disks[slot].node) : nullptr;
+      const bool predates_split =
+          last_report != nullptr && last_report->map_epoch != 0 && last_report->map_epoch < map_.split.epoch;
+      if (predates_split || (report != nullptr && std::ranges::binary_search(report->unchecked_groups, id))) {
         ++status.unchecked_slot_count;
       } else {
         ++(is_up ? missing_count : down_count);

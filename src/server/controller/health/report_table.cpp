@@ -10,7 +10,7 @@ bool has_same_placement_input(const NodeReport& left, const NodeReport& right) {
          left.unsynced_groups == right.unsynced_groups && left.incomplete_groups == right.incomplete_groups &&
          (left.free_slot_count == 0U) == (right.free_slot_count == 0U) &&
          left.unlisted_groups == right.unlisted_groups && left.unchecked_groups == right.unchecked_groups &&
-         left.stalled_groups == right.stalled_groups &&
+         left.stalled_groups == right.stalled_groups && left.is_ready_for_split == right.is_ready_for_split &&
          std::ranges::equal(left.disks, right.disks, {}, &DiskReport::full, &DiskReport::full);
 }
 
@@ -70,9 +70,10 @@ const NodeReport* ReportTable::find_membership_report(GroupId group, std::size_t
   const DiskId disk = map_.groups[group].disks[slot];
   const NodeInfo& node = map_.nodes[disk.node];
   const NodeReport* report = find_report(disk.node);
-  const bool is_valid = report != nullptr && disk.index < report->disks.size() &&
-                        report->map_epoch >= std::max(node.boot_epoch, map_.groups[group].join_epochs[slot]) &&
-                        is_same_working_disk(report->disks[disk.index].info, node.disks[disk.index]);
+  const bool is_valid =
+      report != nullptr && disk.index < report->disks.size() &&
+      report->map_epoch >= std::max({node.boot_epoch, map_.groups[group].join_epochs[slot], map_.split.epoch}) &&
+      is_same_working_disk(report->disks[disk.index].info, node.disks[disk.index]);
   return is_valid ? report : nullptr;
 }
 

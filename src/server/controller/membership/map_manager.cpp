@@ -7,6 +7,7 @@
 #include "control/placement/salvage.h"
 #include "server/controller/membership/disk_administration.h"
 #include "server/controller/membership/membership.h"
+#include "server/controller/membership/split_planner.h"
 #include "server/controller/membership/volume_validation.h"
 
 namespace tierq {
@@ -265,6 +266,10 @@ void MapManager::update_placement(const std::set<DiskId>& emptied_disks) {
   remaining_move_count_ = planner.count_remaining_moves();
   if (min_write_epoch_ > get_map().min_write_epoch) editor_.edit_header().min_write_epoch = min_write_epoch_;
   advance_tombstone_epoch(editor_, reports_);
+  if (!state_.get_flags().is_rebalance_paused && plan_split(editor_, reports_, config_.groups_per_disk)) {
+    reports_.record_node_change(editor_.get_next_epoch());
+    runtime_.get_logger().info("epoch {}: split into {} groups", editor_.get_next_epoch(), get_map().groups.size());
+  }
 }
 
 std::optional<MapDelta> MapManager::plan_epoch() {

@@ -110,7 +110,8 @@ void WeightTracker::update_weights(MapEditor& editor, const ReportTable& reports
     if (!state.difference || state.difference->due_time > now || !map.has_disk(disk)) continue;
     edit_weight(editor, disk).speed_factor = state.difference->factor;
     if (state.last_direction == -state.difference->direction) state.delay = std::min(2 * state.delay, kMaxChangeDelay);
-    state = {.delay = state.delay, .last_direction = state.difference->direction};
+    state.last_direction = state.difference->direction;
+    state.difference.reset();
   }
 }
 

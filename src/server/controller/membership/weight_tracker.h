@@ -11,7 +11,7 @@ namespace tierq {
 // change moves data, so a speed factor changes only after a large difference has lasted.
 class WeightTracker {
  public:
-  // The delay for a disk that has had its present speed since it was added.
+  // The delay for a disk whose factor has not matched its speed since it was added.
   static constexpr Duration kNewDiskDelay = 3s;
 
   // The delay for any other disk. It doubles whenever the disk's factor reverses its direction.

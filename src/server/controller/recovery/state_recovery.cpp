@@ -12,6 +12,7 @@
 #include "control/client/recovery_messages.h"
 #include "control/client/replica_download.h"
 #include "control/placement/group_quorum.h"
+#include "control/placement/group_split.h"
 #include "control/placement/salvage.h"
 #include "net/rpc/call.h"
 #include "server/controller/membership/membership.h"
@@ -47,9 +48,12 @@ FeedHistory get_history(const StateSnapshot& snapshot, FeedKind kind) {
 // A group acts under a map only after a majority has stored it, so it has acted under at most one of the two maps.
 // Takes the groups of `other` that have more members in `other_nodes` than they have in `map_nodes` according to `map`.
 // Each set has the nodes that stored an epoch which only that map contains.
-void merge_maps(ClusterMap& map, const std::set<NodeId>& map_nodes, const ClusterMap& other,
+void merge_maps(ClusterMap& map, const std::set<NodeId>& map_nodes, ClusterMap other,
                 const std::set<NodeId>& other_nodes) {
-  if (other.creation_epoch != map.creation_epoch || other.groups.size() != map.groups.size()) return;
+  if (other.creation_epoch != map.creation_epoch || other.get_initial_group_count() != map.get_initial_group_count())
+    return;
+  while (other.split.count < map.split.count) split_groups(other, map.split.epoch);
+  while (map.split.count < other.split.count) split_groups(map, other.split.epoch);
   const auto take_node = [&](DiskId disk) {
     map.nodes.resize(std::max(map.nodes.size(), other.nodes.size()));
     if (other_nodes.contains(disk.node) || !map.has_disk(disk)) map.nodes[disk.node] = other.nodes[disk.node];
@@ -229,7 +233,7 @@ class Recovery {
       for (const NodeId node : survey_.list_supporters(copy.history, FeedKind::kMap)) {
         if (map_nodes.erase(node) == 0) other_nodes.insert(node);
       }
-      merge_maps(map_, map_nodes, other.map, other_nodes);
+      merge_maps(map_, map_nodes, std::move(other.map), other_nodes);
       merged_nodes.merge(other_nodes);
     }
     co_return input_.allow_missing_nodes ? absl::OkStatus() : survey_.check_missing_nodes(map_);
@@ -418,6 +422,8 @@ class Recovery {
     declare_lost_nodes();
     // The repetition of a request whose change the recovered table lacks must not succeed without it.
     if (!is_ancestor(state_.snapshot)) state_.snapshot.request_ids.clear();
+    // Processes that the recovery has not heard may have seen the split.
+    if (map_.split.is_pending) split_groups(map_, map_.epoch);
     state_.snapshot.map = encode_map(map_);
     state_.snapshot.tenants = table_.make_snapshot();
     state_.snapshot.tenants.version = incarnation_.first_version;

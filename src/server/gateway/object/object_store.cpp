@@ -183,9 +183,9 @@ Task<Result<std::unique_ptr<ObjectWriter>>> ObjectStore::create_object(RequestCo
   }
   if (!head.ok()) co_return head;
   // The wait follows the admission, so that the tenant's share bounds the waiting writes.
-  const GroupId group = KeyLocation(key, maps_.get_map().groups.size()).get_group();
-  if (quotas_.needs_ledger(context, group)) {
-    if (Status status = co_await quotas_.wait_for_ledger(context, group); !status.ok()) co_return status;
+  const std::uint64_t key_hash = KeyLocation(key, maps_.get_map().groups.size()).get_hash();
+  if (quotas_.needs_ledger(context, key_hash)) {
+    if (Status status = co_await quotas_.wait_for_ledger(context, key_hash); !status.ok()) co_return status;
   }
   if (Status status = quotas_.check_quota(context); !status.ok()) co_return status;
   if (layout.get_stripe_count() == 1) co_return head;

@@ -26,17 +26,17 @@ QuotaGuard::QuotaGuard(MapClient& maps, const TenantClient& tenants)
 
 bool QuotaGuard::has_recent_ledger() const { return reader_.get_measurement_time() >= runtime_.now() - kMaxLedgerAge; }
 
-bool QuotaGuard::needs_ledger(const RequestContext& context, GroupId group) const {
+bool QuotaGuard::needs_ledger(const RequestContext& context, std::uint64_t key_hash) const {
   if (context.is_quota_exempt || !tenants_.find_quota(context.tenant)) return false;
-  const auto frozen = frozen_times_.find(group);
+  const auto frozen = frozen_times_.find(reader_.get_ledger().get_group(maps_.get_map(), key_hash));
   return (frozen == frozen_times_.end() ? reader_.get_measurement_time() : frozen->second) <
          runtime_.now() - kMaxLedgerAge;
 }
 
-Task<Status> QuotaGuard::wait_for_ledger(const RequestContext& context, GroupId group) {
+Task<Status> QuotaGuard::wait_for_ledger(const RequestContext& context, std::uint64_t key_hash) {
   reader_.start_polling([this] { return maps_.get_controller_link().get_peer(); });
   const TimePoint deadline = std::min(context.deadline, runtime_.now() + kMaxWaitTime);
-  for (Duration delay = 1ms; needs_ledger(context, group); delay = std::min(2 * delay, kRetryDelay)) {
+  for (Duration delay = 1ms; needs_ledger(context, key_hash); delay = std::min(2 * delay, kRetryDelay)) {
     if (runtime_.now() >= deadline)
       co_return absl::UnavailableError("too few nodes answer to tell whether the tenant has reached its storage quota");
     reader_.poll_early();
@@ -53,11 +53,20 @@ Status QuotaGuard::check_quota(const RequestContext& context) const {
 }
 
 void QuotaGuard::update_frozen_times(const UsageLedger& ledger) {
-  if (ledger.frozen == reader_.get_ledger().frozen) return;
-  auto previous_times = std::exchange(frozen_times_, {});
+  const UsageLedger& previous = reader_.get_ledger();
+  if (ledger.frozen == previous.frozen && ledger.split_count == previous.split_count) return;
+  // The two ledgers are compared by the groups of the one with fewer splits.
+  const std::size_t common_count = maps_.get_map().get_initial_group_count()
+                                   << std::min(ledger.split_count, previous.split_count);
+  absl::flat_hash_map<std::size_t, TimePoint> previous_times;
+  for (const auto& [group, time] : std::exchange(frozen_times_, {})) {
+    TimePoint& earliest_time = previous_times.try_emplace(group % common_count, time).first->second;
+    earliest_time = std::min(earliest_time, time);
+  }
   for (const FrozenGroups& frozen : ledger.frozen) {
     for (const GroupId group : frozen.groups)
-      frozen_times_[group] = previous_times.try_emplace(group, reader_.get_measurement_time()).first->second;
+      frozen_times_[group] =
+          previous_times.try_emplace(group % common_count, reader_.get_measurement_time()).first->second;
   }
 }
 

@@ -17,11 +17,11 @@ class QuotaGuard {
 
   [[nodiscard]] bool has_recent_ledger() const;
 
-  // Whether the tenant has a quota, and no recent ledger has counted `group`, which it writes to.
-  [[nodiscard]] bool needs_ledger(const RequestContext& context, GroupId group) const;
+  // Whether the tenant has a quota, and no recent ledger has counted the group of the key that it writes.
+  [[nodiscard]] bool needs_ledger(const RequestContext& context, std::uint64_t key_hash) const;
 
   // Waits until that ends. Fails with kUnavailable. A write starts only after it.
-  Task<Status> wait_for_ledger(const RequestContext& context, GroupId group);
+  Task<Status> wait_for_ledger(const RequestContext& context, std::uint64_t key_hash);
 
   // A write passes this check at its start, at each stripe and before its commit.
   [[nodiscard]] Status check_quota(const RequestContext& context) const;

@@ -155,7 +155,7 @@ Task<Status> GroupMerger::catch_up(Membership& membership, MergeScope scope) {
 
   // The member's own staged records counted as merged, so even an empty batch is awaited.
   RecordStore::Batch batch;
-  if (membership.state == MemberState::kJoining) RecordStore::stage_sync_marker(batch, membership.membership_interval);
+  if (membership.state == MemberState::kJoining) node_.records.stage_sync_marker(batch, membership.membership_interval);
   if (Status status = co_await store_records(membership, std::move(batch)); !status.ok()) co_return status;
   node_.memberships.mark_synced(membership);
   voted_epochs_.record_vote(membership.membership_interval.group);
@@ -449,8 +449,9 @@ Task<Result<std::optional<Bytes>>> GroupMerger::apply_pages(Membership& membersh
 Task<Status> GroupMerger::store_records(const Membership& membership, RecordStore::Batch batch) {
   const std::vector<Bytes> keys = batch.list_keys();
   if (Status status = co_await node_.write_records(std::move(batch)); !status.ok()) co_return status;
-  if (!membership.is_current) co_return absl::CancelledError("the node left the group");
+  // After a split, the keys belong to the memberships that have replaced this one.
   for (const Bytes& key : keys) node_.memberships.check_key(key);
+  if (!membership.is_current) co_return absl::CancelledError("the node left the group");
   co_return absl::OkStatus();
 }
 

@@ -105,9 +105,9 @@ void DirtyKeyChecker::notify_lacking_member(const ShardId& id, const Lookup& loo
 
 Task<DirtyKeyChecker::ShardAction> DirtyKeyChecker::choose_action(std::uint8_t disk_index, const ShardId& id) {
   const ClusterMap& map = node_.maps.get_map();
-  const GroupId group = node_.memberships.locate_key(id.key).get_group();
+  const KeyLocation location = node_.memberships.locate_key(id.key);
   if (node_.memberships.is_assigned_disk(disk_index, id)) {
-    const Membership* membership = node_.memberships.find_membership(group);
+    const Membership* membership = node_.memberships.find_membership(location.get_group());
     if (membership == nullptr) co_return ShardAction::kKeep;
     const Result<Version> own_version = node_.records.get_latest_version(membership->membership_interval, id.key);
     if (!own_version.ok() || *own_version == id.version) co_return ShardAction::kKeep;
@@ -117,7 +117,7 @@ Task<DirtyKeyChecker::ShardAction> DirtyKeyChecker::choose_action(std::uint8_t d
 
   const Result<Lookup> lookup = co_await look_up_record(
       node_.maps, id.key, {.goal = LookupGoal::kAllMembers, .deadline = node_.runtime.now() + kLookupTimeout});
-  if (!lookup.ok() || lookup->group_epoch != map.get_group_epoch(group)) co_return ShardAction::kKeep;
+  if (!lookup.ok() || lookup->group_epoch != map.get_group_epoch(location.get_group(map))) co_return ShardAction::kKeep;
   const Record& record = lookup->record;
   const Version base = record.get_rank().position.base;
   if (base > id.version) {

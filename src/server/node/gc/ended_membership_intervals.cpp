@@ -24,21 +24,32 @@ Task<> erase_membership_interval(NodeState node, MembershipInterval membership_i
   node.records.get_recent_changes().clear_membership_interval(membership_interval);
 }
 
+// The map decides, not the membership table, which also omits the groups of a disk that has just failed.
+bool is_obsolete(const NodeState& node, MembershipInterval membership_interval) {
+  const Group& group = node.maps.get_map().groups.at(membership_interval.group);
+  const std::optional<std::size_t> slot = group.find_slot(node.config.id);
+  const bool has_ended = !slot || group.join_epochs[*slot] != membership_interval.join_epoch;
+  // The records stay until their replacement is whole, because they may have to represent their slot.
+  return has_ended && std::ranges::none_of(group.backfills, [&](const Backfill& backfill) {
+           return backfill.source.node == node.config.id;
+         });
+}
+
 }  // namespace
 
 Task<> erase_ended_membership_intervals(NodeState node) {
   MembershipInterval begin;
-  while (const std::optional<MembershipInterval> membership_interval =
+  while (const std::optional<MembershipInterval> stored_interval =
              node.records.find_membership_interval(begin).value_or(std::nullopt)) {
-    // The map decides, not the membership table, which also omits the groups of a disk that has just failed.
-    const Group& group = node.maps.get_map().groups.at(membership_interval->group);
-    const std::optional<std::size_t> slot = group.find_slot(node.config.id);
-    const bool has_ended = !slot || group.join_epochs[*slot] != membership_interval->join_epoch;
-    // The records stay until their replacement is whole, because they may have to represent their slot.
-    const bool is_source = std::ranges::any_of(
-        group.backfills, [&](const Backfill& backfill) { return backfill.source.node == node.config.id; });
-    if (has_ended && !is_source) co_await erase_membership_interval(node, *membership_interval);
-    begin = {membership_interval->group, membership_interval->join_epoch + 1};
+    for (const GroupId group : node.records.get_layout().list_descendants(stored_interval->group)) {
+      const MembershipInterval membership_interval{group, stored_interval->join_epoch};
+      // A half that was erased before shares its stored interval with one that has records.
+      const bool is_erased =
+          node.records.get_layout().get_split_count() > 0 && node.records.is_empty(membership_interval);
+      if (!is_erased && is_obsolete(node, membership_interval))
+        co_await erase_membership_interval(node, membership_interval);
+    }
+    begin = {stored_interval->group, stored_interval->join_epoch + 1};
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <bitset>
 
+#include "base/check.h"
+
 namespace tierq {
 namespace {
 
@@ -9,6 +11,36 @@ bool has_suspect_holder(const Group& group, const std::vector<bool>& is_suspect)
   return std::ranges::any_of(group.disks, [&](DiskId disk) { return is_suspect[disk.node]; }) ||
          std::ranges::any_of(group.backfills,
                              [&](const Backfill& backfill) { return is_suspect[backfill.source.node]; });
+}
+
+// After a split, a member that lacks more shards scans its records instead, so that the event loop does not wait.
+constexpr std::size_t kMaxRecheckedKeyCount = 64;
+
+// Of a group's recent changes. All nodes are up at a split, so the members differ only in the latest ones.
+constexpr std::size_t kMaxRegroupedKeyCount = 64;
+
+// What the member knows of all keys of `parent` also holds for those of `group`. Its tasks start anew.
+MembershipPtr make_half(const Membership& parent, GroupId group) {
+  auto half =
+      std::make_shared<Membership>(Membership{.membership_interval = {group, parent.membership_interval.join_epoch},
+                                              .slot = parent.slot,
+                                              .disk_index = parent.disk_index});
+  half->state = parent.state;
+  half->start_time = parent.start_time;
+  half->quorum_time = parent.quorum_time;
+  half->has_set_fence = parent.has_set_fence;
+  half->copy_cursor = parent.copy_cursor;
+  half->purged_epoch = parent.purged_epoch;
+  half->swept_epoch = parent.swept_epoch;
+  half->merged_epoch = parent.merged_epoch;
+  half->required_merge_count = parent.required_merge_count + 1;
+  half->served_merge_count = parent.served_merge_count;
+  half->uncertain_merge_count = parent.uncertain_merge_count;
+  half->substituted_slots = parent.substituted_slots;
+  half->unprotected_slots = parent.unprotected_slots;
+  half->needs_inventory = !parent.is_inventory_complete || parent.missing.size() > kMaxRecheckedKeyCount;
+  half->update_inventory_state();
+  return half;
 }
 
 }  // namespace
@@ -25,9 +57,12 @@ MembershipTable::MembershipTable(NodeId self, MapClient& maps, RecordStore& reco
 
 void MembershipTable::update_memberships(const MapChanges& changes, const std::vector<std::uint64_t>& store_ids) {
   if (changes.is_replaced || !changes.nodes.empty()) node_change_epoch_ = maps_.get_map().epoch;
-  const bool affects_all_groups = changes.is_replaced || std::ranges::count(changes.nodes, self_) > 0;
+  const bool has_split = by_group_.size() != maps_.get_map().groups.size();
+  const std::vector<Bytes> missing_keys = has_split ? split_memberships() : std::vector<Bytes>();
+  const bool affects_all_groups = has_split || changes.is_replaced || std::ranges::count(changes.nodes, self_) > 0;
   if (affects_all_groups) {
     for (GroupId group = 0; group < by_group_.size(); ++group) update_membership(group, store_ids);
+    for (const Bytes& key : missing_keys) check_key(key);
   } else {
     for (const GroupId group : changes.groups) update_membership(group, store_ids);
     if (changes.nodes.empty()) return;
@@ -73,14 +108,49 @@ void MembershipTable::update_membership(GroupId group_id, const std::vector<std:
       read_group_state(*existing);
       return;
     }
-    existing->is_current = false;
-    std::erase(by_disk_[existing->disk_index], memberships_.at(group_id));
-    memberships_.erase(group_id);
-    unsynced_groups_.erase(group_id);
-    by_group_[group_id] = nullptr;
+    remove_membership(group_id);
   }
   if (!is_member) return;
   const MembershipPtr membership = make_membership({group_id, group.join_epochs[slot]}, slot, group.disks[slot].index);
+  add_membership(membership);
+}
+
+std::vector<Bytes> MembershipTable::split_memberships() {
+  const std::size_t parent_count = by_group_.size();
+  check_invariant(maps_.get_map().groups.size() > parent_count, "the map of a running node has lost groups");
+  by_group_.resize(maps_.get_map().groups.size());
+  std::vector<Bytes> missing_keys;
+  RecentChanges& changes = records_.get_recent_changes();
+  for (const MembershipPtr& parent : list_memberships()) {
+    const auto [parent_group, join_epoch] = parent->membership_interval;
+    std::vector<Bytes> changed_keys = changes.list_keys(parent->membership_interval, kMaxRegroupedKeyCount);
+    std::ranges::reverse(changed_keys);
+    changes.clear_membership_interval(parent->membership_interval);
+    for (const Bytes& key : changed_keys) changes.add_key({locate_key(key).get_group(), join_epoch}, key);
+
+    remove_membership(parent_group);
+    for (std::size_t id = parent_group; id < by_group_.size(); id += parent_count) {
+      const auto group = static_cast<GroupId>(id);
+      add_membership(make_half(*parent, group));
+      if (parent->needs_merge || parent->requested_merge_count > 0) request_merge(group);
+      if (parent->unprotected_slots.any()) unprotected_groups_.insert(group);
+    }
+    if (parent->missing.size() > kMaxRecheckedKeyCount) continue;
+    for (const auto& [key, byte_count] : parent->missing) missing_keys.push_back(key);
+  }
+  return missing_keys;
+}
+
+void MembershipTable::remove_membership(GroupId group) {
+  const MembershipPtr membership = std::move(memberships_.extract(group).mapped());
+  membership->is_current = false;
+  std::erase(by_disk_[membership->disk_index], membership);
+  unsynced_groups_.erase(group);
+  by_group_[group] = nullptr;
+}
+
+void MembershipTable::add_membership(const MembershipPtr& membership) {
+  const GroupId group_id = membership->membership_interval.group;
   read_group_state(*membership);
   memberships_.emplace(group_id, membership);
   by_group_[group_id] = membership.get();
@@ -156,8 +226,10 @@ Result<Membership*> MembershipTable::find_member(GroupId group, Epoch group_epoc
   Membership* member = find_membership(group);
   if (member != nullptr && member->group_epoch == group_epoch) return member;
   const ClusterMap& map = maps_.get_map();
-  if (group >= map.groups.size()) return absl::InvalidArgumentError("no such group");
-  if (map.get_group_epoch(group) != group_epoch) return absl::FailedPreconditionError("the group epochs differ");
+  // A later map may have split the groups.
+  if (group >= map.groups.size() && group_epoch <= map.epoch) return absl::InvalidArgumentError("no such group");
+  if (group >= map.groups.size() || map.get_group_epoch(group) != group_epoch)
+    return absl::FailedPreconditionError("the group epochs differ");
   return absl::UnavailableError("the member's disk has failed");
 }
 

@@ -289,6 +289,11 @@ class MembershipTable {
   // By node: whether `changes` may have cost it shards. Only the return of an otherwise unchanged node cannot have.
   std::vector<bool> find_suspect_nodes(const MapChanges& changes);
 
+  // Replaces each membership by one for each half of its group. Returns the missing keys, which must be checked again.
+  std::vector<Bytes> split_memberships();
+
+  void add_membership(const MembershipPtr& membership);
+  void remove_membership(GroupId group);
   void update_membership(GroupId group_id, const std::vector<std::uint64_t>& store_ids);
   MembershipPtr make_membership(MembershipInterval membership_interval, std::size_t slot, std::uint8_t disk_index);
   void read_group_state(Membership& membership) const;

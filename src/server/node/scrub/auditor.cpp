@@ -64,13 +64,18 @@ Task<> Auditor::run_audits() {
 Task<> Auditor::audit_records(std::uint8_t disk_index) {
   std::optional<GroupId>& next_group = progress_[disk_index].next_group;
   if (!next_group) co_return;
-  for (const MembershipPtr& membership : node_.memberships.list_memberships()) {
-    if (membership->disk_index != disk_index || membership->membership_interval.group < next_group) continue;
-    co_await audit_group(membership);
-    next_group = membership->membership_interval.group + 1;
-    WriteBatch batch;
-    stage_progress(batch, disk_index);
-    node_.storage.write(std::move(batch));
+  // A split ends the listed memberships. The new halves have higher ids than all of those.
+  const SplitState& split = node_.maps.get_map().split;
+  for (std::optional<std::uint8_t> split_count; std::exchange(split_count, split.count) != split.count;) {
+    for (const MembershipPtr& membership : node_.memberships.list_memberships()) {
+      if (membership->disk_index != disk_index || membership->membership_interval.group < next_group) continue;
+      co_await audit_group(membership);
+      if (split_count != split.count) break;
+      next_group = membership->membership_interval.group + 1;
+      WriteBatch batch;
+      stage_progress(batch, disk_index);
+      node_.storage.write(std::move(batch));
+    }
   }
   next_group.reset();
 }

@@ -3,9 +3,11 @@
 namespace tierq {
 namespace {
 
-Result<Membership*> find_joining_member(const NodeState& node, MembershipInterval membership_interval) {
+Result<Membership*> find_joining_member(const NodeState& node, const RestoreRecords& request) {
+  const MembershipInterval membership_interval = request.membership_interval;
   Membership* member = node.memberships.find_membership(membership_interval.group);
-  if (member == nullptr || member->membership_interval != membership_interval)
+  if (member == nullptr || member->membership_interval != membership_interval ||
+      request.split_count != node.maps.get_map().split.count)
     return absl::UnavailableError("the member has changed");
   if (member->state != MemberState::kJoining) return absl::AlreadyExistsError("the member has its records");
   return member;
@@ -26,7 +28,7 @@ ImportService::ImportService(NodeState node, VotedEpochTable& voted_epochs, rpc:
 }
 
 void ImportService::restore_records(const RestoreRecords& request, const rpc::Responder<RestoreRecords>& responder) {
-  Status status = find_joining_member(node_, request.membership_interval).status();
+  Status status = find_joining_member(node_, request).status();
   RecordStore::Batch batch;
   for (const auto& [key, record] : request.page.records) {
     if (!status.ok()) break;
@@ -36,7 +38,7 @@ void ImportService::restore_records(const RestoreRecords& request, const rpc::Re
       node_.records.stage_record(batch, request.membership_interval, key, record, latest->version == Version{});
   }
   node_.records.write_batch(std::move(batch), [this, request, responder, status](const Status& write_status) mutable {
-    const Result<Membership*> member = find_joining_member(node_, request.membership_interval);
+    const Result<Membership*> member = find_joining_member(node_, request);
     status.Update(write_status);
     status.Update(member.status());
     if (!status.ok()) {
@@ -47,7 +49,7 @@ void ImportService::restore_records(const RestoreRecords& request, const rpc::Re
     if (!request.page.next_key) {
       voted_epochs_.set_epochs(request.membership_interval.group, request.voted_epochs);
       RecordStore::Batch marker;
-      RecordStore::stage_sync_marker(marker, request.membership_interval);
+      node_.records.stage_sync_marker(marker, request.membership_interval);
       node_.records.write_batch(std::move(marker), [](const Status& /*status*/) {});
       (*member)->state = MemberState::kRestarted;
       (*member)->copy_cursor.reset();

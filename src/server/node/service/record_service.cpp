@@ -258,7 +258,7 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
   if (confirms_record) node_.unconfirmed_records.erase_entry(request.key, request.record.version);
   node_.records.write_batch(std::move(batch), [this, key_location, is_newer, responder,
                                                request = std::move(request)](const Status& status) {
-    Membership* membership = node_.memberships.find_membership(key_location.get_group());
+    Membership* membership = node_.memberships.find_membership(key_location.get_group(node_.maps.get_map()));
     if (status.ok() && is_newer) claims_.release_claim(request.key, request.record.get_rank().position.base);
     if (status.ok() && is_newer && !request.record.position) {
       node_.fences.record_plain_commit(request.key, request.record.version, request.known_version.value_or(Version{}));

@@ -66,7 +66,7 @@ class VolumeImporter {
       : maps_(maps),
         runtime_(maps.get_client().get_runtime()),
         volume_(volume),
-        records_(volume),
+        records_(volume, GroupLayout(maps.get_map())),
         stored_(std::move(stored)),
         tenants_(std::move(tenants)),
         options_(std::move(options)) {}
@@ -74,8 +74,9 @@ class VolumeImporter {
   Task<ImportResult> run_import(const NodeMetadata& metadata) {
     result_.is_foreign = !shares_history();
     if (!result_.is_foreign) {
-      for (GroupId group = 0; options_.is_latest && group < stored_.map.groups.size(); ++group) {
-        const std::optional<std::size_t> slot = stored_.map.groups[group].find_slot(metadata.node_id);
+      const std::size_t group_count = stored_.map.groups.empty() ? 0 : get_map().groups.size();
+      for (GroupId group = 0; options_.is_latest && group < group_count; ++group) {
+        const std::optional<std::size_t> slot = get_stored_group(group).find_slot(metadata.node_id);
         if (slot && !co_await check_quorum(group)) count_failure(co_await restore_group(group, *slot));
       }
       for (const ImportStage stage :
@@ -92,6 +93,11 @@ class VolumeImporter {
  private:
   [[nodiscard]] const ClusterMap& get_map() const { return maps_.get_map(); }
   [[nodiscard]] TimePoint get_deadline() const { return runtime_.now() + options_.timeout; }
+
+  // The volume may have missed splits.
+  [[nodiscard]] const Group& get_stored_group(GroupId group) const {
+    return stored_.map.groups[group % stored_.map.groups.size()];
+  }
 
   // The records of another history have epochs that mean something else in this one.
   [[nodiscard]] bool shares_history() const { return maps_.get_feed().get_history().descends_from(stored_.cursor); }
@@ -132,7 +138,7 @@ class VolumeImporter {
   }
 
   Task<Status> restore_group(GroupId group, std::size_t slot) {
-    const MembershipInterval membership_interval{group, stored_.map.groups[group].join_epochs[slot]};
+    const MembershipInterval membership_interval{group, get_stored_group(group).join_epochs[slot]};
     if (membership_interval.join_epoch != stored_.map.creation_epoch &&
         !records_.has_sync_marker(membership_interval).value_or(false))
       co_return absl::OkStatus();  // The volume has never caught up.
@@ -142,7 +148,8 @@ class VolumeImporter {
     const NodeId member = get_map().groups[group].disks[slot].node;
     RestoreRecords request{.membership_interval = {group, get_map().groups[group].join_epochs[slot]},
                            .page = {.next_key = Bytes()},
-                           .voted_epochs = load_voted_epochs(volume_, group)};
+                           .voted_epochs = load_voted_epochs(volume_, records_.get_layout(), group),
+                           .split_count = records_.get_layout().get_split_count()};
     while (request.page.next_key) {
       Result<RecordPage> page = records_.scan_records(membership_interval, *request.page.next_key, kPageSize);
       if (!page.ok()) co_return page.status();
@@ -161,8 +168,10 @@ class VolumeImporter {
       if (!found.ok() && stage == ImportStage::kIndependent) ++result_.unreadable_count;
       const std::optional<MembershipInterval> membership_interval = found.value_or(std::nullopt);
       if (!membership_interval || membership_interval->group >= get_map().groups.size()) co_return;
-      if (co_await check_quorum(membership_interval->group))
-        co_await import_membership_interval(*membership_interval, stage);
+      for (const GroupId group : records_.get_layout().list_descendants(membership_interval->group)) {
+        if (co_await check_quorum(group))
+          co_await import_membership_interval({group, membership_interval->join_epoch}, stage);
+      }
       begin = {membership_interval->group, membership_interval->join_epoch + 1};
     }
   }

@@ -14,9 +14,22 @@ Bytes make_entry_key(GroupId group) {
 
 }  // namespace
 
-VotedEpochs load_voted_epochs(Storage& storage, GroupId group) {
-  const std::optional<Bytes> value = storage.get(make_entry_key(group)).value_or(std::nullopt);
-  return wire::decode<VotedEpochs>(value.value_or("")).value_or(VotedEpochs());
+VotedEpochs load_voted_epochs(Storage& storage, const GroupLayout& layout, GroupId group) {
+  for (const GroupId id : layout.list_state_ids(group)) {
+    const Result<std::optional<Bytes>> value = storage.get(make_entry_key(id));
+    if (!value.ok()) break;
+    if (value->has_value()) return wire::decode<VotedEpochs>(value->value_or("")).value_or(VotedEpochs());
+  }
+  return {};
+}
+
+// The storage may not show the latest entries yet.
+void VotedEpochTable::handle_split() {
+  const std::size_t parent_count = std::exchange(group_count_, node_.maps.get_map().groups.size());
+  for (const auto& [parent, epochs] : std::exchange(entries_, {})) {
+    for (std::size_t group = parent; group < group_count_; group += parent_count)
+      entries_[static_cast<GroupId>(group)] = epochs;
+  }
 }
 
 VotedEpochs VotedEpochTable::get_epochs(GroupId group, MemberState state) {
@@ -44,18 +57,19 @@ VotedEpochs VotedEpochTable::get_current_epochs(GroupId group) const {
 
 VotedEpochs& VotedEpochTable::get_entry(GroupId group) {
   const auto [entry, is_new] = entries_.try_emplace(group);
-  if (is_new) entry->second = load_voted_epochs(node_.storage, group);
+  if (is_new) entry->second = load_voted_epochs(node_.storage, node_.records.get_layout(), group);
   return entry->second;
 }
 
 void VotedEpochTable::stage_epochs(WriteBatch& batch, GroupId group, VotedEpochs epochs) {
   VotedEpochs& entry = get_entry(group);
   if (entry == epochs || !node_.maps.get_map().is_upgrade_finalized()) return;
+  const std::vector<GroupId> ids = node_.records.get_layout().list_state_ids(group);
   if (RecordSpace(node_).accepts_metadata()) {
     entry = epochs;
-    batch.put(make_entry_key(group), wire::encode(epochs));
+    batch.put(make_entry_key(ids.front()), wire::encode(epochs));
   } else if (std::exchange(entry, {}) != VotedEpochs()) {
-    batch.erase(make_entry_key(group));
+    for (const GroupId id : ids) batch.erase(make_entry_key(id));
   }
 }
 

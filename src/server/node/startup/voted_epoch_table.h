@@ -8,7 +8,7 @@
 namespace tierq {
 
 // Returns the defaults if `storage` has no readable entry for `group`.
-VotedEpochs load_voted_epochs(Storage& storage, GroupId group);
+VotedEpochs load_voted_epochs(Storage& storage, const GroupLayout& layout, GroupId group);
 
 // Stores the `VotedEpochs` of the node's groups. Writes become durable in order, so an entry precedes every merge that
 // could advance `tombstone_epoch` past it.
@@ -23,6 +23,9 @@ class VotedEpochTable {
   // Call when the node begins to vote in `group`.
   void record_vote(GroupId group) { set_epochs(group, get_current_epochs(group)); }
 
+  // Call once the record store has the new layout.
+  void handle_split();
+
   // Call after the membership table was updated.
   void handle_map_change();
 
@@ -32,6 +35,7 @@ class VotedEpochTable {
   void stage_epochs(WriteBatch& batch, GroupId group, VotedEpochs epochs);
 
   NodeState node_;
+  std::size_t group_count_ = node_.maps.get_map().groups.size();  // Of the map that names the groups of `entries_`.
   absl::flat_hash_map<GroupId, VotedEpochs> entries_;
 };
 

@@ -53,6 +53,7 @@ class Measurement {
         maps_(maps),
         runtime_(maps.get_client().get_runtime()),
         groups_(maps.get_map().groups.size()),
+        split_count_(maps.get_map().split.count),
         version_(version),
         ledger_(std::move(ledger)) {}
 
@@ -114,6 +115,10 @@ class Measurement {
     const auto add_members = [&](std::size_t index, const control::ListGroupBytes::Reply& reply) {
       const NodeId node = calls[index].first;
       if (reply.ledger) holders_.push_back({node, *reply.ledger, runtime_.now()});
+      if (reply.split_count != split_count_) {
+        maps_.synchronize_with(node);
+        return;
+      }
       for (const auto& [group, byte_count, checksum, change] : reply.groups) {
         if (group >= groups_.size() || groups_[group].size() == kGroupMajority) continue;
         if (map.nodes[node].up || map.groups[group].find_slot(node))
@@ -146,7 +151,10 @@ class Measurement {
   }
 
   Task<Status> sum_groups() {
-    LedgerUpdate update(ledger_, version_ != LedgerVersion{}, groups_.size());
+    if (maps_.get_map().split.count != split_count_) co_return absl::AbortedError("the groups have split");
+    UsageLedger previous = ledger_;
+    previous.apply_splits(maps_.get_map());
+    LedgerUpdate update(std::move(previous), version_ != LedgerVersion{}, groups_.size());
     std::map<std::pair<NodeId, std::uint8_t>, std::vector<GroupId>> assignments;  // By node and class.
     bool has_missing_group = false;
     for (GroupId group = 0; group < groups_.size(); ++group) {
@@ -164,12 +172,15 @@ class Measurement {
     Calls<control::SumTenantBytes> calls;
     for (auto& [key, groups] : assignments)
       calls.emplace_back(key.first,
-                         control::SumTenantBytes{.groups = std::move(groups), .change_window = change_window});
+                         control::SumTenantBytes{
+                             .groups = std::move(groups), .change_window = change_window, .split_count = split_count_});
     const auto add_sum = [&](std::size_t index, const control::SumTenantBytes::Reply& reply) {
       update.add_sum(update.get_group_class(calls[index].second.groups.front()), reply.tenants, reply.changes);
     };
     if (Status status = co_await run_calls(calls, add_sum); !status.ok()) co_return status;
-    if (UsageLedger ledger = update.make_ledger(); ledger != ledger_ || version_ == LedgerVersion{}) {
+    UsageLedger ledger = update.make_ledger();
+    ledger.split_count = split_count_;
+    if (ledger != ledger_ || version_ == LedgerVersion{}) {
       version_ = {version_.sequence + (ledger.frozen == ledger_.frozen ? 1 : kSequenceJump),
                   compute_crc32c(wire::encode(ledger))};
       ledger_ = std::move(ledger);
@@ -192,6 +203,7 @@ class Measurement {
   MapClient& maps_;
   Runtime& runtime_;
   std::vector<GroupMembers> groups_;
+  std::uint8_t split_count_;
   std::vector<Holder> holders_;
   LedgerVersion version_;
   UsageLedger ledger_;

@@ -39,7 +39,8 @@ void UsageService::log_change(MembershipInterval membership_interval, std::strin
     return;
   const TimePoint now = node_.runtime.now();
   while (!changes_.empty() && changes_.front().time < now - kMaxUsageChangeAge) changes_.pop_front();
-  changes_.push_back({now, membership_interval.group, consume_key_part<TenantId>(key), byte_count});
+  const auto key_hash = static_cast<std::uint32_t>(node_.memberships.locate_key(key).get_hash());
+  changes_.push_back({now, key_hash, consume_key_part<TenantId>(key), byte_count});
 }
 
 std::ranges::subrange<std::deque<UsageService::Change>::const_iterator> UsageService::get_changes(
@@ -66,6 +67,10 @@ void UsageService::store_ledger(control::StoreUsageLedger request) {
   if (request.keeper) keepers_.push_back(*request.keeper);
 }
 
+GroupId UsageService::get_group(const Change& change) const {
+  return KeyLocation::select_group(change.key_hash, node_.maps.get_map().groups.size());
+}
+
 control::LedgerState UsageService::get_state() const {
   const TimePoint now = node_.runtime.now();
   return {stored_.version, measurement_time_ ? std::optional(now - *measurement_time_) : std::nullopt,
@@ -75,8 +80,8 @@ control::LedgerState UsageService::get_state() const {
 control::ListGroupBytes::Reply UsageService::list_group_bytes() const {
   absl::flat_hash_map<GroupId, std::int64_t> changes;
   for (const Change& change : get_changes(measurement_time_.value_or(TimePoint::min())))
-    changes[change.group] += change.byte_count;
-  control::ListGroupBytes::Reply reply{.ledger = get_state()};
+    changes[get_group(change)] += change.byte_count;
+  control::ListGroupBytes::Reply reply{.ledger = get_state(), .split_count = node_.maps.get_map().split.count};
   for (const auto& [group, membership] : node_.memberships.get_memberships()) {
     if (!membership->is_synced()) continue;
     const MembershipIntervalBytes& bytes =
@@ -87,6 +92,8 @@ control::ListGroupBytes::Reply UsageService::list_group_bytes() const {
 }
 
 Result<control::SumTenantBytes::Reply> UsageService::sum_tenant_bytes(const control::SumTenantBytes& request) const {
+  if (request.split_count != node_.maps.get_map().split.count)
+    return absl::UnavailableError("the maps of the node and the keeper have different groups");
   TenantBytesSum sum;
   for (const GroupId group : request.groups) {
     const Membership* membership = node_.memberships.find_membership(group);
@@ -108,7 +115,7 @@ Result<control::SumTenantBytes::Reply> UsageService::sum_tenant_bytes(const cont
   const TimePoint start_time =
       request.change_window < kMaxUsageChangeAge ? node_.runtime.now() - request.change_window : counted_time_;
   for (const Change& change : get_changes(start_time)) {
-    if (groups.contains(change.group)) changes.add_bytes(change.tenant, change.byte_count);
+    if (groups.contains(get_group(change))) changes.add_bytes(change.tenant, change.byte_count);
   }
   return control::SumTenantBytes::Reply{sum.make_list(), changes.make_list()};
 }

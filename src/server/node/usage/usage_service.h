@@ -37,12 +37,13 @@ class UsageService {
 
   struct Change {
     TimePoint time;
-    GroupId group = 0;
+    std::uint32_t key_hash = 0;  // Selects the group, also after a split.
     TenantId tenant = 0;
     std::int64_t byte_count = 0;
   };
 
   [[nodiscard]] std::ranges::subrange<std::deque<Change>::const_iterator> get_changes(TimePoint start_time) const;
+  [[nodiscard]] GroupId get_group(const Change& change) const;
   [[nodiscard]] control::LedgerState get_state() const;
   [[nodiscard]] control::ListGroupBytes::Reply list_group_bytes() const;
   [[nodiscard]] Result<control::SumTenantBytes::Reply> sum_tenant_bytes(const control::SumTenantBytes& request) const;
