@@ -39,12 +39,13 @@ Result<NodeMetadata> prepare_metadata(const NodeConfig& config, Runtime& runtime
 }
 
 // The disks on one file system share its space above `min_free_bytes`. Returns 0 if the size is unknown.
-std::uint64_t get_disk_size(const NodeConfig& config, Storage& storage, std::uint8_t disk_index) {
+std::uint64_t get_disk_size(const NodeConfig& config, Storage& storage, std::uint8_t disk_index,
+                            std::uint8_t disk_count) {
   const Volume& volume = storage.get_volume(disk_index);
   const std::uint64_t size = volume.get_size_bytes();
   if (size == 0) return 0;
   std::uint64_t sharing_count = 1;
-  for (std::uint8_t other = 0; other < config.disk_count; ++other) {
+  for (std::uint8_t other = 0; other < disk_count; ++other) {
     if (other != disk_index && storage.get_volume(other).get_file_system_id() == volume.get_file_system_id())
       ++sharing_count;
   }
@@ -227,14 +228,15 @@ class StorageNode final : public Node {
     report.prepared_incarnation_id = replicas_.get_prepared_incarnation().id;
     for (const std::uint64_t store_id : metadata_.store_ids) report.disks.push_back({.info = {.store_id = store_id}});
     report.disks.front().info.replacement_tag = replacement_tag_;
-    for (std::uint8_t index = 0; index < config_.disk_count; ++index)
-      report.disks[index].size_bytes = get_disk_size(config_, storage_, index);
     if (services_) {
       services_->fill_report(report);
     } else if (metadata_.cluster_id == 0 && !is_volume_adopted(storage_)) {
       for (std::uint8_t index = 0; index < config_.disk_count; ++index)
         report.disks[index].has_retained_shards = !logs_[index].segment_sizes.empty();
     }
+    const auto disk_count = static_cast<std::uint8_t>(report.disks.size());
+    for (std::uint8_t index = 0; index < disk_count; ++index)
+      report.disks[index].size_bytes = get_disk_size(config_, storage_, index, disk_count);
     return report;
   }
 

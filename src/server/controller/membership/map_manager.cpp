@@ -76,6 +76,7 @@ MapManager::MapManager(const ControllerConfig& config, Runtime& runtime, const C
       state_(state),
       editor_(state.get_map()),
       detector_(config),
+      weights_(editor_.get_map()),
       reports_(editor_.get_map()),
       last_plan_time_(runtime.now()),
       plan_time_(runtime.now()) {
@@ -279,12 +280,6 @@ std::optional<MapDelta> MapManager::plan_epoch() {
       runtime_.get_logger().warn("epoch {}: node {} has an older copy of its storage", editor_.get_next_epoch(), id);
       for (std::size_t index = 0; index < get_map().nodes[id].disks.size(); ++index)
         rolled_back_disks.insert({id, static_cast<std::uint8_t>(index)});
-    }
-    for (std::size_t index = 0; index < heartbeat.report.disks.size(); ++index) {
-      const DiskId disk{id, static_cast<std::uint8_t>(index)};
-      const DiskInfo& reported = heartbeat.report.disks[index].info;
-      if (!get_map().has_disk(disk) || get_map().nodes[id].disks[index].store_id != reported.store_id)
-        weights_.mark_new_disk(disk);
     }
     register_process(editor_, heartbeat);
     flap_damper_.reset_node(id);

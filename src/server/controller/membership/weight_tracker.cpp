@@ -31,7 +31,7 @@ double compute_min_factor(const ClusterMap& map, std::uint64_t stored_bytes) {
   double total_bytes = 0;
   for (const NodeInfo& node : map.nodes) {
     for (std::size_t index = 0; index < node.disks.size() && is_node_eligible(node); ++index)
-      total_bytes += node.disks[index].failed ? 0 : static_cast<double>(node.get_disk_weight(index).size_bytes);
+      total_bytes += node.disks[index].is_usable() ? static_cast<double>(node.get_disk_weight(index).size_bytes) : 0;
   }
   const double used_fraction = total_bytes > 0 ? static_cast<double>(stored_bytes) / total_bytes : 0;
   return std::max(kMinSpeedFactor, used_fraction / kMaxUsedFraction);
@@ -50,6 +50,14 @@ DiskWeight& edit_weight(MapEditor& editor, DiskId disk) {
 
 }  // namespace
 
+WeightTracker::WeightTracker(const ClusterMap& map) {
+  for (std::size_t node = 0; node < map.nodes.size(); ++node) {
+    for (std::size_t index = 0; index < map.nodes[node].disks.size(); ++index)
+      disks_[{static_cast<NodeId>(node), static_cast<std::uint8_t>(index)}].store_id =
+          map.nodes[node].disks[index].store_id;
+  }
+}
+
 bool WeightTracker::take_sample(const ClusterMap& map, const ReportTable& reports, std::uint64_t stored_bytes,
                                 TimePoint now) {
   if (!map.is_upgrade_finalized() || now < sample_time_) return false;
@@ -61,6 +69,8 @@ bool WeightTracker::take_sample(const ClusterMap& map, const ReportTable& report
     const NodeReport* report = reports.find_report(static_cast<NodeId>(node));
     for (std::size_t index = 0; index < speeds[node].size(); ++index) {
       const DiskId disk{static_cast<NodeId>(node), static_cast<std::uint8_t>(index)};
+      const std::uint64_t store_id = map.nodes[node].disks[index].store_id;
+      if (disks_[disk].store_id != store_id) disks_[disk] = {.store_id = store_id, .is_new = true};
       if (map.is_disk_up(disk) && report != nullptr && report->map_epoch != 0 && report->is_speed_measured) {
         measured_disks.push_back(disk);
         measured_speeds.push_back(speeds[node][index]);

@@ -17,8 +17,8 @@ class WeightTracker {
   // The delay for any other disk. It doubles whenever the disk's factor reverses its direction.
   static constexpr Duration kChangeDelay = 10min;
 
-  // Call for a disk that was added or replaced.
-  void mark_new_disk(DiskId disk) { disks_[disk] = {.is_new = true}; }
+  // The disks of `map` do not count as new.
+  explicit WeightTracker(const ClusterMap& map);
 
   // `stored_bytes` is the size of all shards. Returns true if `update_weights` would change a speed factor.
   bool take_sample(const ClusterMap& map, const ReportTable& reports, std::uint64_t stored_bytes, TimePoint now);
@@ -33,6 +33,7 @@ class WeightTracker {
   };
 
   struct DiskState {
+    std::uint64_t store_id = 0;
     bool is_new = false;
     Duration delay = kChangeDelay;
     int last_direction = 0;
