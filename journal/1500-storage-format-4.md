@@ -5,7 +5,7 @@ Six changes need new stored bytes: identities for recoveries and volumes, durabl
 from memory, and groups that split. A migration for each would mean six sets of crash tests and six old readers. This entry designs one format for
 all of them. **Part 1 is built. Parts 2 to 5 are a design**, and their sizes are computed unless marked as measured.
 
-[Entry 1640](1640-shard-log.md) built parts 2, 3 and most of 5, with changes, as format 5.
+[Entry 1640](1640-shard-log.md) built parts 2, 3 and most of 5, with changes, as format 5. [Entry 1751](1751-splitting-groups.md) splits groups without the keys of part 4.
 
 ## 1. The gate, and added fields
 `ClusterMap::format_version` is 3 in a cluster that 0.6.0 has run, until `tierq upgrade finalize`, and 4 in a new one. Before that, nothing is stored
