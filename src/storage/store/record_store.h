@@ -101,7 +101,7 @@ class RecordStore {
 
   // For a caller that is about to read `count` records several times.
   void reserve_cache_entries(MembershipInterval membership_interval, std::size_t count) {
-    cache_.reserve_entries(membership_interval, count);
+    cache_.reserve_entries(get_stored_interval(membership_interval), count);
   }
 
   // The key that `get_record` would get from the storage, if any.
