@@ -195,7 +195,7 @@ void add_rollout_command(CLI::App& program) {
       ->required();
   command.add_option("--max-downtime", flags->max_downtime, "Stop if a node takes longer to restart [30m]")
       ->type_name("DURATION");
-  command.add_option("--wait-timeout", flags->wait_timeout, "Stop if no node is safe to stop for this long [30m]")
+  command.add_option("--wait-timeout", flags->wait_timeout, "Stop if the next nodes stay unsafe for this long [30m]")
       ->type_name("DURATION");
   command.add_option("--state-directory", flags->directory, "Holds the progress and the commands' output")
       ->capture_default_str();

@@ -44,7 +44,7 @@ Task<Status> run_top(AdminClient& admin, bool json, TopOptions options) {
          .name_filter = options.filter});
     if (!overview.ok()) co_return overview.status();
     if (json) {
-      fmt::print("{}\n", monitoring::describe_overview(*overview).dump());
+      fmt::print("{}\n", monitoring::describe_overview(*overview).dump(-1, ' ', false, Json::error_handler_t::replace));
     } else {
       if (is_screen && iteration_count != 1) fmt::print("\x1b[H\x1b[J");
       if (!is_screen && iteration > 1) fmt::print("\n");

@@ -42,8 +42,6 @@ Task<Result<std::vector<NodeId>>> Rollout::restart_all_nodes() {
 Task<Status> Rollout::restart_domains() {
   Status status = co_await wait_for_restarts(runtime_.now() + options_.max_downtime);
   while (status.ok()) {
-    status = co_await end_maintenance();
-    if (!status.ok()) break;
     const Result<std::vector<NodeId>> nodes = co_await acquire_nodes();
     if (!nodes.ok()) co_return nodes.status();
     if (nodes->empty()) co_return co_await wait_for_votes();
@@ -76,11 +74,18 @@ Task<Result<std::vector<NodeId>>> Rollout::acquire_nodes() {
   const TimePoint deadline = runtime_.now() + options_.wait_timeout;
   for (std::string obstacle;; co_await sleep_for(runtime_, kPollInterval)) {
     if (!obstacle.empty() && runtime_.now() >= deadline) {
-      co_return absl::FailedPreconditionError(
-          fmt::format("no node was safe to stop for {:g} s: {}", to_seconds(options_.wait_timeout), obstacle));
+      co_return absl::FailedPreconditionError(fmt::format("the next nodes were not safe to stop for {:g} s: {}",
+                                                          to_seconds(options_.wait_timeout), obstacle));
     }
     if (const Status status = co_await refresh_nodes(); !status.ok()) {
       obstacle = get_message(status);
+      continue;
+    }
+    // After an interruption, nodes of the previous domain may still be restarting.
+    (co_await end_maintenance()).IgnoreError();
+    if (!state_.maintenance_nodes.empty()) {
+      obstacle = "the rollout still has " + format_nodes(state_.maintenance_nodes) + " in maintenance";
+      set_activity("waiting: " + obstacle);
       continue;
     }
     std::vector<NodeId> nodes = list_next_nodes();
@@ -98,7 +103,6 @@ Task<Result<std::vector<NodeId>>> Rollout::acquire_nodes() {
       if (status.ok()) co_return nodes;
       if (!absl::IsFailedPrecondition(status) && !absl::IsUnavailable(status)) co_return status;
       obstacle = get_message(status);
-      (co_await end_maintenance()).IgnoreError();
     }
     set_activity("waiting: " + obstacle);
   }

@@ -59,7 +59,9 @@ Task<Result<Renderer>> collect_overview(Controller& controller, std::string quer
   if (!query.ok()) co_return query.status();
   Result<Overview> overview = co_await controller.fetch_overview(*query);
   if (!overview.ok()) co_return overview.status();
-  co_return [overview = std::move(*overview)] { return describe_overview(overview).dump(); };
+  co_return [overview = std::move(*overview)] {
+    return describe_overview(overview).dump(-1, ' ', false, Json::error_handler_t::replace);
+  };
 }
 
 Task<Result<Renderer>> collect_readiness(Controller& controller, std::string /*query*/) {

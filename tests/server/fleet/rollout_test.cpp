@@ -139,6 +139,20 @@ TEST_F(RolloutTest, StopsAfterTwoFailuresAndResumesAtANewLeader) {
   EXPECT_THAT(list_maintenance_nodes(), ElementsAre(11));
 }
 
+TEST_F(RolloutTest, ResumesOnlyAfterTheInterruptedDomainHasReturned) {
+  start_cluster(12, 12);
+  ASSERT_TRUE(fleet_->run_task(fleet_->get_admin().set_maintenance(0, 1h)).ok());
+  state_.maintenance_nodes = {0};
+  kill_node(0);
+  fleet_->get_simulator().run_for(3s);
+  options_.wait_timeout = 10s;
+  EXPECT_THAT(get_message(run_rollout().status()), HasSubstr("still has node 0 in maintenance"));
+  EXPECT_THAT(fleet_->get_rebooted_nodes(), IsEmpty());
+  restart_node(0);
+  EXPECT_THAT(run_rollout().value(), IsEmpty());
+  EXPECT_EQ(fleet_->get_rebooted_nodes().size(), 12);
+}
+
 TEST_F(RolloutTest, StopsIfACommandFailsOrRestartsNothing) {
   start_cluster(12, 12);
   options_.max_downtime = 10s;

@@ -65,7 +65,7 @@ class LoadedClusterTest(unittest.TestCase):
 
     @classmethod
     def run_tierq(cls, *arguments, check=True):
-        return subprocess.run([PROGRAM, *arguments, "--directory", cls.directory], check=check, text=True,
+        return subprocess.run([PROGRAM, *arguments, "--directory", cls.directory], check=check, errors="replace",
                               stdout=subprocess.PIPE)
 
     @classmethod

@@ -48,9 +48,11 @@ class DashboardTest(LoadedClusterTest):
         gate = self.directory / "gate"
         os.mkfifo(gate)
         self.assertEqual(self.get_texts("#rollout"), [])
-        command = [PROGRAM, "rollout", "--directory", self.directory, "--state-directory", self.directory / "rollout",
+        state_directory = self.directory / os.fsdecode(b"not-utf-8-\xff")
+        command = [PROGRAM, "rollout", "--directory", self.directory, "--state-directory", state_directory,
                    "--by", "node", "--exec", 'cat "$GATE"; exit 3']
-        with subprocess.Popen(command, env=os.environ | {"GATE": str(gate)}) as rollout:
+        with subprocess.Popen(command, env=os.environ | {"GATE": str(gate)}, stdout=subprocess.DEVNULL,
+                              stderr=subprocess.DEVNULL) as rollout:
             with open(gate, "w"):
                 self.wait_for_text("#rollout", "0 of 11 nodes done; node 0: restarting node 0")
                 wait_until(lambda: self.get_texts("#racks .maintenance") == ["0"])
