@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <iostream>
 
 #include "control/client/capacity_plan.h"
 #include "server/fleet/fleet_simulation.h"
@@ -109,7 +110,7 @@ int main(int argument_count, char** arguments) {
     tierq::run_operation(settings);
     return 0;
   } catch (const std::exception& error) {
-    std::fprintf(stderr, "%s\n", error.what());
+    std::cerr << error.what() << '\n';
     return 1;
   }
 }

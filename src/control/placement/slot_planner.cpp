@@ -306,7 +306,11 @@ void SlotPlanner::replace_lost_members(const std::set<DiskId>& emptied_disks) {
     for (const auto& [id, slot] : slots) {
       if (move_count_ >= kMaxMovesPerEpoch || !can_replace_member(id, slot)) continue;
       const std::optional<DiskId> destination = select_destination(id, slot);
-      destination ? move_slot(id, slot, *destination) : unplaced_slots.push_back({id, slot});
+      if (destination) {
+        move_slot(id, slot, *destination);
+      } else {
+        unplaced_slots.emplace_back(id, slot);
+      }
     }
     return unplaced_slots;
   };

@@ -397,7 +397,8 @@ class ControllerProcess final : public Controller {
   }
 
   void register_rollout_handlers() {
-    register_leader_handler<control::CheckStop>(rpc::Access::kAdmin, [this](auto request, auto responder) {
+    register_leader_handler<control::CheckStop>(rpc::Access::kAdmin, [this](const auto& request,
+                                                                            const auto& responder) {
       get_leader().get_confirmer().add_request([this, request, responder](std::uint32_t silent_node_count) {
         Result<StopVerdict> verdict =
             check_stop(get_map(), get_leader().get_maps().get_reports(), state_.get_maintenance(), request.nodes);

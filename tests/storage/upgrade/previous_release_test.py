@@ -134,11 +134,26 @@ def check_refusals_after_finalization(cluster, previous_program):
     check_failure([previous_program, "status", "--directory", cluster.directory], "accepts no earlier release")
 
 
+def check_long_outages(cluster, previous_program):
+    """A node of either release misses enough keys for a replay of the change logs, which only some sources have."""
+    s3 = cluster.loads["gateway-0"].s3
+    s3.create_bucket(Bucket="outage")
+    keys = [str(key) for key in range(1500)]
+    for name, program in [("node-0", cluster.program), ("node-10", previous_program)]:
+        with ThreadPoolExecutor(8) as executor:
+            with cluster.replace_process(name, program):
+                list(executor.map(lambda key: s3.put_object(Bucket="outage", Key=key, Body=name + key), keys))
+            contents = executor.map(lambda key: s3.get_object(Bucket="outage", Key=key)["Body"].read().decode(), keys)
+            assert list(contents) == [name + key for key in keys]
+
+
 def upgrade_cluster(cluster, previous_program):
     names = list(cluster.processes)
     cluster.check_finalization_refused("runs 0.6.0")
     print("Upgrading", flush=True)
-    cluster.restart_processes(names, cluster.program)
+    cluster.restart_processes(names[:names.index("node-9")], cluster.program)
+    check_long_outages(cluster, previous_program)
+    cluster.restart_processes(names[names.index("node-9"):], cluster.program)
     print("Returning to the previous release", flush=True)
     cluster.run_command("tenant", "add", "added")
     cluster.restart_processes(reversed(names), previous_program)

@@ -58,6 +58,12 @@ void update_catch_up_state(Membership& membership, bool has_merged, TimePoint no
   if (!membership.is_catching_up) membership.catch_up_failure_time = kNever;
 }
 
+void append_voted_epochs(const std::vector<MergeReply>& replies, auto& voted_epochs) {
+  for (const MergeReply& reply : replies) {
+    if (reply.state != MemberState::kJoining) voted_epochs.push_back(reply.voted_epochs);
+  }
+}
+
 bool is_behind(const MergeReply& reply) { return reply.is_catching_up && !reply.has_equal_digest; }
 
 // Empty unless every source differs from the member and has a log.
@@ -383,9 +389,7 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
                               sources.get_source_count() + moving_count + kMaxFaultCount <= kGroupSize;
   if (own_state != MemberState::kJoining)
     result.voted_epochs.push_back(voted_epochs_.get_epochs(request.group, own_state));
-  for (const MergeReply& reply : result.replies) {
-    if (reply.state != MemberState::kJoining) result.voted_epochs.push_back(reply.voted_epochs);
-  }
+  append_voted_epochs(result.replies, result.voted_epochs);
   if (sources.get_count(MemberState::kSynced) < kGroupSize) result.settled_epoch = 0;
   co_return result;
 }
