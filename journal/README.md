@@ -639,3 +639,5 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1760](1760-changing-disks-without-a-restart.md) Changing disks without a restart
 - [1770](1770-added-keys.md) Added keys
 - [1771](1771-traffic-classes.md) Traffic classes, and a tenant's own report
+- [1711](1711-design-of-the-index-journal.md) A journal and a row cache in front of RocksDB (not built)
+- [1712](1712-a-large-index.md) Lookups in a large index

@@ -1,4 +1,4 @@
 find_package(benchmark REQUIRED)
-add_executable(real_runtime_benchmark encryption_benchmark.cpp network_benchmark.cpp storage_benchmark.cpp)
+add_executable(real_runtime_benchmark encryption_benchmark.cpp index_benchmark.cpp network_benchmark.cpp storage_benchmark.cpp)
 target_include_directories(real_runtime_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(real_runtime_benchmark PRIVATE benchmark::benchmark_main tierq_engine tierq_rpc)
