@@ -24,7 +24,7 @@ constexpr std::size_t kWritesPerPass = 2;
 // Leaves out the time for which other programs have the CPU.
 Duration read_thread_time() {
   timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  check_invariant(clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time) == 0, "clock_gettime failed");
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 

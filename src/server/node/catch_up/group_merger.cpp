@@ -79,6 +79,14 @@ std::vector<NodeId> list_log_sources(const std::vector<MergeReply>& replies) {
   return sources;
 }
 
+std::vector<NodeId> list_lost_members(const ClusterMap& map, GroupId group, NodeId self, Duration wait_duration) {
+  std::vector<NodeId> nodes;
+  for (const DiskId disk : map.groups[group].disks) {
+    if (wait_duration >= kLossTimeout && disk.node != self && map.is_disk_lost(disk)) nodes.push_back(disk.node);
+  }
+  return nodes;
+}
+
 bool awaits_replays(const Membership& membership, TimePoint start_time) {
   return membership.state == MemberState::kRestarted && start_time < membership.start_time + kReplayDelay;
 }
@@ -321,8 +329,9 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
 
   const ClusterMap& map = node_.maps.get_map();
   const Duration wait_duration = node_.runtime.now() - membership.start_time;
-  std::vector<NodeId> lost_nodes;  // Until they answer.
-  std::vector<NodeId> up_nodes;    // The same.
+  // Both until they answer.
+  std::vector<NodeId> lost_nodes = list_lost_members(map, request.group, node_.config.id, wait_duration);
+  std::vector<NodeId> up_nodes;
   const auto has_enough_sources = [&] {
     return check_sources(membership, sources, result.start_time, lost_nodes.size(), !up_nodes.empty());
   };
@@ -331,7 +340,6 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
   rpc::CallSet<Request> calls(node_.maps.get_client());
   for (const DiskId disk : map.groups[request.group].disks) {
     if (disk.node == node_.config.id) continue;
-    if (wait_duration >= kLossTimeout && map.is_disk_lost(disk)) lost_nodes.push_back(disk.node);
     if (map.is_disk_up(disk)) up_nodes.push_back(disk.node);
     rpc::Peer& peer = node_.maps.get_node_peer(disk.node);
     if (peer.check_responsive(kPageTimeout / 4)) calls.start_call(disk.node, peer, request);
