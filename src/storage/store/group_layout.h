@@ -35,9 +35,9 @@ class GroupLayout {
   [[nodiscard]] bool contains_key(GroupId group, std::string_view key) const { return find_group(group, key) == group; }
 
   [[nodiscard]] std::vector<GroupId> list_descendants(GroupId initial_group) const {
-    std::vector<GroupId> groups;
-    for (std::size_t index = 0; index < (std::size_t{1} << split_count_); ++index)
-      groups.push_back(static_cast<GroupId>(initial_group + (index * initial_count_)));
+    std::vector<GroupId> groups(std::size_t{1} << split_count_);
+    for (std::size_t index = 0; index < groups.size(); ++index)
+      groups[index] = static_cast<GroupId>(initial_group + (index * initial_count_));
     return groups;
   }
 

@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "control/placement/map_checks.h"
 #include "server/controller/membership/weight_tracker.h"
 #include "server/health/health_fixture.h"
@@ -79,7 +81,8 @@ TEST_F(DiskWeightTest, ReservationsAreAdmittedAgainstTheCapacityThatTheSlotsCanU
   run_for(10s);
   const ClusterStatus status = fetch_status();
   EXPECT_NEAR(status.deliverable_fraction, 0.5, 0.05);
-  EXPECT_FALSE(cluster_->add_tenant("large", {.reservation = 0.5 * status.capacity}).ok());
+  EXPECT_THAT(get_message(cluster_->add_tenant("large", {.reservation = 0.5 * status.capacity}).status()),
+              testing::HasSubstr("that the placement of the slots can deliver"));
   expect_ok(cluster_->add_tenant("small", {.reservation = 0.3 * status.capacity}).status());
 }
 

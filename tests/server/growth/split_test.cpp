@@ -200,6 +200,7 @@ TEST_F(SplitTest, VolumesFromBeforeASplitRestoreGroupsThatLostAllMembers) {
   start_cluster();
   run_for(2s);
   std::vector<SimDisk> volumes;
+  volumes.reserve(kGroupSize);
   for (NodeId node = 0; node < kGroupSize; ++node) volumes.push_back(cluster_->get_node_disk(node));
   split_groups(2);
   expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0)));

@@ -73,6 +73,15 @@ std::vector<std::string> list_unprotected_racks(const ClusterMap& map, const Rep
   return {racks.begin(), racks.end()};
 }
 
+// After a restart, a member is incomplete until it has checked its shards, although it may lack none. After a split,
+// its last report does not describe the group.
+bool is_unchecked(const ClusterMap& map, const ReportTable& reports, GroupId id, std::size_t slot) {
+  const NodeReport* report = reports.find_report(map.groups[id].disks[slot].node);
+  if (report != nullptr && report->map_epoch != 0 && report->map_epoch < map.split.epoch) return true;
+  report = map.groups[id].has_backfill(slot) ? nullptr : reports.find_membership_report(id, slot);
+  return report != nullptr && std::ranges::binary_search(report->unchecked_groups, id);
+}
+
 }  // namespace
 
 HealthMonitor::HealthMonitor(const ControlState& state, const MapManager& maps, Duration repair_deadline, TimePoint now)
@@ -218,13 +227,7 @@ void HealthMonitor::describe_groups(ClusterStatus& status) const {
         max_stripe_missing_count = std::max(max_stripe_missing_count, *count);
         continue;
       }
-      // After a restart, a member is incomplete until it has checked its shards, although it may lack none.
-      const NodeReport* report =
-          is_up && !group.has_backfill(slot) ? reports_.find_membership_report(id, slot) : nullptr;
-      const NodeReport* last_report = is_up ? reports_.find_report(group.disks[slot].node) : nullptr;
-      const bool predates_split =
-          last_report != nullptr && last_report->map_epoch != 0 && last_report->map_epoch < map_.split.epoch;
-      if (predates_split || (report != nullptr && std::ranges::binary_search(report->unchecked_groups, id))) {
+      if (is_up && is_unchecked(map_, reports_, id, slot)) {
         ++status.unchecked_slot_count;
       } else {
         ++(is_up ? missing_count : down_count);

@@ -202,9 +202,9 @@ std::optional<Proposal> TenantAdministrator::propose_change(const control::Chang
     on_done(std::move(reply));
     return std::nullopt;
   }
-  Result<TenantPlan> plan = plan_tenant_changes(
-      tenants, request.changes, request.options,
-      leader_.get_health().get_capacity() * leader_.get_health().get_deliverable_fraction(), runtime_);
+  Result<TenantPlan> plan =
+      plan_tenant_changes(tenants, request.changes, request.options, leader_.get_health().get_capacity(),
+                          leader_.get_health().get_deliverable_fraction(), runtime_);
   if (plan.ok() && wire::needs_format4(plan->delta) && !state_.get_map().is_upgrade_finalized()) {
     plan = absl::FailedPreconditionError(
         "version 0.6.0 knows no added keys and no traffic classes; run `tierq upgrade finalize` first");

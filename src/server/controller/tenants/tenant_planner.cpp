@@ -164,7 +164,7 @@ double get_extension_size(const Tenant& tenant) {
 }
 
 Status check_limits(const TenantTable& table, const TenantDelta& delta, const TenantChangeOptions& options,
-                    double capacity) {
+                    double capacity, double deliverable_fraction) {
   const double count = sum_tenants(table, delta, [](const Tenant& /*tenant*/) { return 1.0; }).after;
   if (count > kMaxTenantCount) {
     return absl::FailedPreconditionError(
@@ -182,12 +182,16 @@ Status check_limits(const TenantTable& table, const TenantDelta& delta, const Te
   }
   if (options.allow_overcommit) return absl::OkStatus();
   const Total reserved = sum_tenants(table, delta, [](const Tenant& tenant) { return tenant.policy.reservation; });
-  if (const double limit = kMaxReservedFraction * capacity; !reserved.is_acceptable(limit)) {
+  if (const double limit = kMaxReservedFraction * deliverable_fraction * capacity; !reserved.is_acceptable(limit)) {
+    const std::string reduction =
+        deliverable_fraction < 1 ? fmt::format(", times the {:.0f}% of it that the placement of the slots can deliver",
+                                               100 * deliverable_fraction)
+                                 : "";
     return absl::FailedPreconditionError(
         fmt::format("reservations would total {:.1f} I/O units/s, above {:.1f}, which is {:.0f}% of the measured "
-                    "capacity of {:.1f}; "
+                    "capacity of {:.1f}{}; "
                     "{:.1f} are reserved and {:.1f} available",
-                    reserved.after, limit, 100 * kMaxReservedFraction, capacity, reserved.before,
+                    reserved.after, limit, 100 * kMaxReservedFraction, capacity, reduction, reserved.before,
                     std::max(0.0, limit - reserved.before)));
   }
   if (const Total rounded = sum_tenants(table, delta, round_up_reservation); !rounded.is_acceptable(capacity)) {
@@ -209,7 +213,8 @@ void generate_keys(Tenant& tenant, Runtime& runtime) {
 }
 
 Result<TenantPlan> plan_tenant_changes(const TenantTable& table, const std::vector<TenantChange>& changes,
-                                       const TenantChangeOptions& options, double capacity, Runtime& runtime) {
+                                       const TenantChangeOptions& options, double capacity, double deliverable_fraction,
+                                       Runtime& runtime) {
   TenantBatch batch(table, runtime);
   TenantPlan plan;
   for (const TenantChange& change : changes) {
@@ -222,7 +227,8 @@ Result<TenantPlan> plan_tenant_changes(const TenantTable& table, const std::vect
     plan.results.push_back(std::move(*tenant));
   }
   plan.delta = batch.make_delta();
-  if (Status status = check_limits(table, plan.delta, options, capacity); !status.ok()) return status;
+  if (Status status = check_limits(table, plan.delta, options, capacity, deliverable_fraction); !status.ok())
+    return status;
   return plan;
 }
 
