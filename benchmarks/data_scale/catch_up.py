@@ -32,9 +32,9 @@ def create_client(cluster: Cluster) -> "boto3.client":
                         config=boto3.session.Config(signature_version="s3v4"), **credentials)
 
 
-def fill_cluster(cluster: Cluster, options: argparse.Namespace) -> None:
+def fill_cluster(cluster: Cluster, options: argparse.Namespace, settings: str = SETTINGS) -> None:
     tool, placement_path = options.build_directory / "bin/data_scale_tool", options.directory / "placement"
-    cluster.start(SETTINGS)
+    cluster.start(settings)
     create_client(cluster).create_bucket(Bucket="data")
     wait_until(cluster.is_whole)
     secrets = {"CLUSTER_SECRET": (cluster.directory / "state/secret").read_text().strip(),
@@ -49,8 +49,8 @@ def fill_cluster(cluster: Cluster, options: argparse.Namespace) -> None:
                         str(options.record_count)], check=True)
 
     with concurrent.futures.ThreadPoolExecutor(options.jobs) as pool:
-        list(pool.map(fill_node, range(NODE_COUNT)))
-    cluster.start(SETTINGS)
+        list(pool.map(fill_node, range(len(nodes))))
+    cluster.start(settings)
 
 
 def put_objects(urls: list[str]) -> None:

@@ -28,6 +28,7 @@ struct SimClusterConfig {
   std::optional<double> gateway_cores;
   std::optional<double> node_cores;
   std::size_t rack_count = 0;  // Nodes are labelled with racks in turn; 0 for no labels.
+  std::size_t zone_count = 0;  // The same for zones. It divides `rack_count`.
 
   // Templates for every process of a role. The cluster sets the ids, racks, addresses and secrets, and derives the
   // controller's `disk_profile` and `initial_node_count` and the consensus store's `member_count`.
@@ -124,6 +125,9 @@ class SimCluster {
 
   // Whether the node's later processes are told that an unused disk replaces their earlier one. `RestartDisk::kEmpty`
   // sets it.
+  // Applies from the node's next start.
+  void set_rack(NodeId node, std::string rack) { nodes_.at(node).rack = std::move(rack); }
+
   // Appends a disk to the node's configuration.
   void configure_disk(NodeId node) { ++nodes_.at(node).added_disk_count; }
 
@@ -154,6 +158,7 @@ class SimCluster {
     Epoch start_epoch = 0;  // The newest epoch that a controller knew when `role` started.
     bool is_declared_empty = false;
     std::uint8_t added_disk_count = 0;
+    std::optional<std::string> rack;
     std::unique_ptr<SimStorage> storage;
     std::unique_ptr<Node> role;
   };

@@ -159,6 +159,7 @@ std::string ClusterLayout::format_role_config(ProcessId id) const {
     file.reserved_space = 0;  // Up to 2,000 nodes share a volume, which may be in memory.
     file.monitoring.http.listen_address = monitoring_address;
     file.node.rack = config.rack_count == 0 ? "" : fmt::format("rack-{}", id.index % config.rack_count);
+    file.node.zone = config.zone_count == 0 ? "" : fmt::format("zone-{}", id.index % config.zone_count);
     file.node.access = get_access();
     file.node.test_mode = config.test_mode;
     file.encryption = config.encryption;

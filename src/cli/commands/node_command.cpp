@@ -26,7 +26,7 @@ Task<Status> list_nodes(AdminClient& admin, bool json) {
   if (!nodes.ok()) co_return nodes.status();
   Json list = Json::array();
   std::vector<Row> rows = {
-      {"ID", "STATE", "ADDRESS", "RACK", "DISKS", "SLOTS", "CAPACITY", "USED", "FREE", "REPAIR", "REBALANCE"}};
+      {"ID", "STATE", "ADDRESS", "ZONE", "RACK", "DISKS", "SLOTS", "CAPACITY", "USED", "FREE", "REPAIR", "REBALANCE"}};
   for (const NodeStatus& node : *nodes) {
     const auto failed_count = std::ranges::count_if(node.info.disks, &DiskInfo::failed);
     list.push_back({{"id", node.id},
@@ -36,6 +36,7 @@ Task<Status> list_nodes(AdminClient& admin, bool json) {
                     {"maintenance", node.max_downtime ? Json(config::format_duration(*node.max_downtime)) : Json()},
                     {"address", node.info.address},
                     {"rack", node.info.rack},
+                    {"zone", node.info.zone},
                     {"disks", node.info.disks.size()},
                     {"failed_disks", failed_count},
                     {"slots", node.slot_count},
@@ -45,7 +46,7 @@ Task<Status> list_nodes(AdminClient& admin, bool json) {
                     {"repair_backlog_bytes", node.repair_backlog_bytes},
                     {"rebalance_backlog_bytes", node.rebalance_backlog_bytes}});
     rows.push_back({std::to_string(node.id), format_state(node), node.info.address,
-                    node.info.rack.empty() ? "-" : node.info.rack,
+                    node.info.zone.empty() ? "-" : node.info.zone, node.info.rack.empty() ? "-" : node.info.rack,
                     fmt::format("{}/{}", node.info.disks.size() - failed_count, node.info.disks.size()),
                     std::to_string(node.slot_count), fmt::format("{:.0f}", node.capacity),
                     node.used_bytes ? format_byte_count(*node.used_bytes) : "-",

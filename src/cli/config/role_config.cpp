@@ -130,6 +130,7 @@ void visit_settings(auto& visitor, NodeFile& file) {
   visitor.visit_integer("id", file.node.id, 0);
   visit_listener(visitor, file.node.listen_address, file.node.advertised_address);
   visitor.visit_string("rack", file.node.rack);
+  visitor.visit_string("zone", file.node.zone);
   visit_node_storage(visitor, file);
   visitor.visit_addresses("controllers", file.node.access.controller_addresses);
   visit_security(visitor, file, file.node.access);
@@ -188,6 +189,9 @@ void visit_settings(auto& visitor, LocalClusterConfig& config) {
   visitor.visit_integer("cluster.gateways", config.gateway_count, 1, kMaxLocalGatewayCount);
   visitor.visit_integer("cluster.controllers", config.controller_count, 1, kMaxLocalControllerCount);
   visitor.visit_integer("cluster.racks", config.rack_count, 0, kMaxLocalNodeCount);
+  visitor.visit_integer("cluster.zones", config.zone_count, 0, kMaxLocalNodeCount);
+  visitor.check_value("cluster.zones", config.zone_count == 0 || config.rack_count % config.zone_count == 0,
+                      "expected a divisor of cluster.racks, because a rack lies in one zone");
   visitor.visit_policy("cluster.policy", config.policy);
   visitor.visit_bool("cluster.test_mode", config.test_mode);
   visit_thread_count(visitor, "cluster.gateway_threads", config.gateway_thread_count, config.test_mode);

@@ -89,6 +89,7 @@ struct LocalClusterConfig {
   std::uint32_t gateway_count = 2;
   std::uint32_t controller_count = 0;  // Each has one etcd member. 0 means 3, or 5 for 50 nodes or more.
   std::uint32_t rack_count = 0;        // Nodes are labelled with racks in turn; 0 for no labels.
+  std::uint32_t zone_count = 0;        // The same for zones.
   std::string policy = "tierq";
   bool test_mode = false;  // For all roles.
   bool tls =

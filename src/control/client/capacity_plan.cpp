@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "control/client/sample_messages.h"
+#include "control/placement/quorums.h"
 #include "control/placement/slot_planner.h"
 #include "runtime/signal.h"
 
@@ -88,6 +89,8 @@ std::vector<std::string> list_shed_classes(const ClusterStatus& status, double c
 
 void count_blocked_groups(const ClusterMap& map, CapacityPlan& plan) {
   const bool lacks_nodes = std::cmp_less(std::ranges::count_if(map.nodes, &NodeInfo::up), kMinWriteNodeCount);
+  // Temporary members need a read quorum to catch up from.
+  const std::size_t max_absent_count = map.is_upgrade_finalized() ? kGroupSize - kReadQuorum : kMaxAbsentMemberCount;
   for (const Group& group : map.groups) {
     std::size_t absent_count = 0;
     std::size_t shard_count = 0;
@@ -96,7 +99,7 @@ void count_blocked_groups(const ClusterMap& map, CapacityPlan& plan) {
       absent_count += is_up ? 0 : 1;
       shard_count += (is_up || group.has_backfill(slot)) && !map.is_rebuilding(group, slot) ? 1 : 0;
     }
-    plan.unwritable_group_count += lacks_nodes || absent_count > kMaxAbsentMemberCount ? 1 : 0;
+    plan.unwritable_group_count += lacks_nodes || absent_count > max_absent_count ? 1 : 0;
     plan.unreadable_group_count += shard_count < kDataShardCount ? 1 : 0;
   }
 }

@@ -34,15 +34,22 @@ struct RackOutlook {
   std::string largest_rack;
   double remaining_capacity = 0;  // Without that rack.
   std::string worst_rack;
-  std::uint32_t blocked_group_count = 0;  // Groups that take no write while that rack is down.
+  std::uint32_t blocked_group_count = 0;  // Groups that need a temporary member while that rack is down.
 
   std::vector<std::string> unprotected_racks;  // Some group has fewer than six complete, live members outside each.
   bool has_enough_racks = false;               // The nodes would allow to protect every rack if all of them were up.
 };
 
+// As the same fields of `RackOutlook`.
+struct ZoneOutlook {
+  std::vector<std::string> unprotected_zones;
+  bool has_enough_zones = false;
+};
+
 struct FailureOutlook {
   double capacity_without_two_nodes = 0;  // The two largest.
   std::optional<RackOutlook> rack;        // No value without rack labels.
+  std::optional<ZoneOutlook> zone;        // No value without zone labels.
 };
 
 struct UpgradeStatus {

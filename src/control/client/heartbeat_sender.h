@@ -15,6 +15,8 @@ struct NodeIdentity {
   std::string rack;
 
   StoreState store;  // Heartbeats omit its membership intervals and process ids once the process is registered.
+
+  std::string zone;
 };
 
 // Registers a node's process with the leading controller and then sends its heartbeats.

@@ -96,6 +96,9 @@ struct NodeInfo {
     return index < disk_weights.size() ? disk_weights[index] : DiskWeight{};
   }
 
+  // The nodes of its cell can form groups that survive the loss of any zone, so writes and placement count `zone`.
+  bool is_zone_protected = false;
+
   [[nodiscard]] bool is_removed() const { return address.empty() && boot_epoch != 0; }
 
   friend bool operator==(const NodeInfo&, const NodeInfo&) = default;
@@ -108,6 +111,12 @@ struct Backfill {
   DiskId source;
   // `source` was up and had every shard when it was replaced, and neither it nor the member has been emptied since.
   bool is_source_complete = false;
+
+  wire::Format4Marker format4_marker;
+
+  // `source` was replaced only for its vote, and gets the slot back when it returns. Until then the member is
+  // temporary.
+  bool is_absent_member = false;
 
   friend bool operator==(const Backfill&, const Backfill&) = default;
 };
@@ -127,6 +136,12 @@ struct Group {
 
   [[nodiscard]] bool has_backfill(std::size_t slot) const {
     return std::ranges::any_of(backfills, [&](const Backfill& backfill) { return backfill.slot == slot; });
+  }
+
+  // Whether the member of `slot` stands in for one that is down. It votes and takes new shards, but rebuilds none.
+  [[nodiscard]] bool is_temporary(std::size_t slot) const {
+    return std::ranges::any_of(
+        backfills, [&](const Backfill& backfill) { return backfill.slot == slot && backfill.is_absent_member; });
   }
 
   friend bool operator==(const Group&, const Group&) = default;

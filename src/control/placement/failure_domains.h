@@ -9,9 +9,15 @@
 
 #include "control/placement/cluster_map.h"
 
-// A failure domain is a set of nodes that can fail together: those with one rack label. A stripe is protected from its
-// loss if it can be read from the shards outside it. See docs/protocol.md, "Failure domains".
+// A failure domain is a set of nodes that can fail together: those with one rack label, or with one zone label. A
+// stripe is protected from its loss if it can be read from the shards outside it. See docs/protocol.md, "Failure
+// domains".
 namespace tierq {
+
+enum class DomainLevel : std::uint8_t { kRack, kZone };
+
+// A domain with more members of a group would take the stripes of that group with it.
+inline constexpr std::size_t kMaxDomainMemberCount = kGroupSize - kDataShardCount;
 
 // Stands for a node that shares no domain with another.
 inline constexpr NodeId kIndependentNode = std::numeric_limits<NodeId>::max();
@@ -27,15 +33,15 @@ class DomainSpread {
   // A shard may be on several nodes.
   void add_shard(std::size_t shard_index, NodeId node) { shards_.push_back({shard_index, node}); }
 
-  // The shards that a read would lack after the loss of a domain, summed over the domains. While the stripe has fewer
-  // than all shards but one, the rest of those count as stored on independent nodes.
+  // The shards that a read would lack after the loss of a domain, summed over the racks and the protected zones. While
+  // the stripe has fewer than all shards but one, the rest of those count as stored on independent nodes.
   [[nodiscard]] std::size_t get_deficit() const;
 
   // The same after `add_shard`.
   [[nodiscard]] std::size_t get_deficit_with(std::size_t shard_index, NodeId node) const;
 
   // The labels of the domains without which the added shards are too few. They point into the map.
-  [[nodiscard]] std::vector<std::string_view> list_unprotected_domains() const;
+  [[nodiscard]] std::vector<std::string_view> list_unprotected_domains(DomainLevel level) const;
 
  private:
   struct Shard {
@@ -44,7 +50,8 @@ class DomainSpread {
   };
 
   // Passes the label of each domain that has a shard, and the number of distinct shards outside it.
-  void visit_domains(absl::FunctionRef<void(std::string_view, std::size_t)> visit) const;
+  void visit_domains(DomainLevel level, bool skips_unprotected_zones,
+                     absl::FunctionRef<void(std::string_view, std::size_t)> visit) const;
 
   const ClusterMap* map_;
   std::size_t shard_count_;
@@ -55,8 +62,8 @@ class DomainSpread {
 // Of a stripe whose shards are on the disks `members` of a group.
 std::size_t get_member_deficit(const ClusterMap& map, const std::array<DiskId, kGroupSize>& members);
 
-// Whether nine of the nodes that satisfy `is_counted` can form a group without a deficit.
-bool can_protect_domains(const ClusterMap& map, absl::FunctionRef<bool(const NodeInfo&)> is_counted);
+// Whether nine of the nodes that satisfy `is_counted` can form a group that survives any domain of `level`.
+bool can_protect_domains(const ClusterMap& map, DomainLevel level, absl::FunctionRef<bool(const NodeInfo&)> is_counted);
 
 // Whether the members of `group` have no deficit, or the planner can end it. Only members' shards are repaired, so
 // extra ones cannot protect any other group for long.

@@ -44,46 +44,75 @@ class StrideQueue {
   std::priority_queue<Key, std::vector<Key>, std::greater<>> queue_;
 };
 
-// Chooses the members of one cell's groups: first a rack, then one of its nodes, then one of the node's disks.
+// Chooses the members of one cell's groups: first a zone, then one of its racks, one of that rack's nodes, and one of
+// the node's disks.
 class MemberSelector {
  public:
   MemberSelector(const ClusterMap& map, const Topology& topology, const Topology::Cell& cell,
                  const std::vector<double>& targets, Random& random)
-      : map_(map), topology_(topology), cell_(cell), random_(random), racks_(random), unused_disks_(map.nodes.size()) {
-    for (const Topology::Rack& rack : cell.racks) {
-      StrideQueue& nodes = rack_nodes_.emplace_back(random);
-      double rack_target = 0;
-      for (const NodeId node : rack) {
-        const double target = targets[node] * topology.get_node_weight(node);
-        nodes.add_entry(target);
-        rack_target += target;
+      : map_(map), topology_(topology), cell_(cell), random_(random), zones_(random), unused_disks_(map.nodes.size()) {
+    for (const Topology::Zone& zone : cell.zones) {
+      ZoneQueues& queues = zone_queues_.emplace_back(ZoneQueues{StrideQueue(random)});
+      double zone_target = 0;
+      for (const Topology::Rack& rack : zone.racks) {
+        StrideQueue& nodes = queues.rack_nodes.emplace_back(random);
+        double rack_target = 0;
+        for (const NodeId node : rack) {
+          const double target = targets[node] * topology.get_node_weight(node);
+          nodes.add_entry(target);
+          rack_target += target;
+        }
+        queues.racks.add_entry(rack_target);
+        zone_target += rack_target;
       }
-      racks_.add_entry(rack_target);
+      if (has_zones()) zones_.add_entry(zone_target);
     }
   }
 
   std::array<DiskId, kGroupSize> select_members() {
     std::array<DiskId, kGroupSize> disks;
-    std::array<std::size_t, kGroupSize> racks{};
-    std::array<std::size_t, kGroupSize> nodes{};
-    std::array<bool, kGroupSize> exhausts_rack{};
-    for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
-      const std::size_t rack = racks[slot] = racks_.take_entry();
-      nodes[slot] = rack_nodes_[rack].take_entry();
-      disks[slot] = select_disk(cell_.racks[rack][nodes[slot]]);
-      const std::size_t member_count = std::count(racks.begin(), racks.begin() + slot + 1, rack);
-      exhausts_rack[slot] = member_count == std::min(cell_.max_members_per_rack, cell_.racks[rack].size());
-      if (!exhausts_rack[slot]) racks_.enqueue_entry(rack);
+    std::vector<Choice> choices;
+    for (DiskId& disk : disks) {
+      Choice& choice = choices.emplace_back(Choice{.zone = has_zones() ? zones_.take_entry() : 0});
+      const Topology::Zone& zone = cell_.zones[choice.zone];
+      ZoneQueues& queues = zone_queues_[choice.zone];
+      choice.rack = queues.racks.take_entry();
+      choice.node = queues.rack_nodes[choice.rack].take_entry();
+      disk = select_disk(zone.racks[choice.rack][choice.node]);
+      const std::size_t zone_member_count = std::ranges::count(choices, choice.zone, &Choice::zone);
+      const std::size_t rack_member_count = std::ranges::count_if(
+          choices, [&](const Choice& other) { return other.zone == choice.zone && other.rack == choice.rack; });
+      choice.exhausts_rack = rack_member_count == std::min(cell_.max_members_per_rack, zone.racks[choice.rack].size());
+      choice.exhausts_zone = zone_member_count == cell_.count_possible_members(zone);
+      if (!choice.exhausts_rack) queues.racks.enqueue_entry(choice.rack);
+      if (!choice.exhausts_zone && has_zones()) zones_.enqueue_entry(choice.zone);
     }
-    for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
-      rack_nodes_[racks[slot]].enqueue_entry(nodes[slot]);
-      if (exhausts_rack[slot]) racks_.enqueue_entry(racks[slot]);
+    for (const Choice& choice : choices) {
+      zone_queues_[choice.zone].rack_nodes[choice.rack].enqueue_entry(choice.node);
+      if (choice.exhausts_rack) zone_queues_[choice.zone].racks.enqueue_entry(choice.rack);
+      if (choice.exhausts_zone && has_zones()) zones_.enqueue_entry(choice.zone);
     }
     random_.shuffle(disks);
     return disks;
   }
 
  private:
+  struct ZoneQueues {
+    StrideQueue racks;
+    std::vector<StrideQueue> rack_nodes;
+  };
+
+  // Each index is into the level above.
+  struct Choice {
+    std::size_t zone = 0;
+    std::size_t rack = 0;
+    std::size_t node = 0;
+    bool exhausts_zone = false;
+    bool exhausts_rack = false;
+  };
+
+  [[nodiscard]] bool has_zones() const { return cell_.zones.size() > 1; }
+
   DiskId select_disk(NodeId node) {
     std::vector<std::uint8_t>& unused = unused_disks_[node];
     if (unused.empty()) {
@@ -108,19 +137,17 @@ class MemberSelector {
   const Topology& topology_;
   const Topology::Cell& cell_;
   Random& random_;
-  StrideQueue racks_;
-  std::vector<StrideQueue> rack_nodes_;
+  StrideQueue zones_;
+  std::vector<ZoneQueues> zone_queues_;
   std::vector<std::vector<std::uint8_t>> unused_disks_;  // Per node, in the current round over its disks.
 };
 
-// Deals the nodes out in rack order, so that every cell spans as many racks as possible.
+// Deals the nodes out by zone and rack, so that every cell spans as many of both as possible.
 void assign_cells(MapEditor& editor, std::uint32_t scatter_width) {
   // Two spare nodes let a cell repair two failures by itself.
   constexpr std::size_t kMinCellSize = kGroupSize + 2;
   const Topology topology(editor.get_map());
-  std::vector<NodeId> nodes;
-  for (const Topology::Rack& rack : topology.get_cells().front().racks)
-    nodes.insert(nodes.end(), rack.begin(), rack.end());
+  const std::vector<NodeId> nodes = topology.get_cells().front().list_nodes();
   const std::size_t cell_count = std::min<std::size_t>(divide_rounding_up(nodes.size(), scatter_width + 1ULL),
                                                        std::max<std::size_t>(1, nodes.size() / kMinCellSize));
   for (std::size_t index = 0; index < nodes.size(); ++index) {
@@ -160,9 +187,7 @@ void create_groups(MapEditor& editor, std::uint32_t groups_per_disk, std::uint32
   std::vector<double> targets(map.nodes.size());
   for (const Topology::Cell& cell : topology.get_cells()) {
     std::size_t disk_count = 0;
-    for (const Topology::Rack& rack : cell.racks) {
-      for (const NodeId node : rack) disk_count += count_working_disks(map.nodes[node]);
-    }
+    for (const NodeId node : cell.list_nodes()) disk_count += count_working_disks(map.nodes[node]);
     const std::size_t group_count = divide_rounding_up(disk_count * groups_per_disk, kGroupSize);
     topology.compute_disk_targets(cell, static_cast<double>(group_count), targets);
     MemberSelector selector(map, topology, cell, targets, random);

@@ -117,6 +117,7 @@ void SlotPlanner::compute_loads() {
     }
     for (const Backfill& backfill : group.backfills) {
       if (is_copying(backfill.slot)) ++get_load(backfill.source).outgoing_count;
+      if (backfill.is_absent_member) transfer_excess(group.disks[backfill.slot], backfill.source);
     }
   }
   std::vector<double> targets(map_.nodes.size());
@@ -162,19 +163,26 @@ void SlotPlanner::update_candidate(NodeId node) {
   }
 }
 
+bool SlotPlanner::is_epoch_full() const { return move_count_ >= kMaxMovesPerEpoch; }
+
 void SlotPlanner::move_slot(GroupId id, std::size_t slot, DiskId destination) {
   const DiskId source = map_.groups[id].disks[slot];
   // The last report of a node that is down says nothing about the writes since.
   const bool is_source_complete = map_.is_disk_up(source) && reports_.is_complete(id, slot);
   editor_.assign_slot(id, slot, destination);
+  DiskId counted_source = source;
+  DiskId counted_destination = destination;
   // The holders before `source` lack the writes since they were replaced.
   for (Backfill& backfill : editor_.edit_group(id).backfills) {
-    if (backfill.slot == slot)
-      backfill.is_source_complete = is_source_complete && backfill.source == source && source != destination;
+    if (backfill.slot != slot) continue;
+    backfill.is_source_complete = is_source_complete && backfill.source == source && source != destination;
+    if (!backfill.is_absent_member) continue;
+    counted_source = backfill.source;
+    backfill.is_absent_member = backfill.source.node != destination.node;
+    if (backfill.is_absent_member) counted_destination = backfill.source;
   }
-  --get_load(source).excess;
+  transfer_excess(counted_source, counted_destination);
   ++get_load(source).outgoing_count;
-  ++get_load(destination).excess;
   ++get_load(destination).incoming_count;
   update_candidate(source.node);
   update_candidate(destination.node);
@@ -259,7 +267,7 @@ bool SlotPlanner::exceeds_maintenance_limit(const Group& group, std::size_t slot
   return std::cmp_greater_equal(other_count, kMaxAbsentMemberCount);
 }
 
-// Redundancy comes first: a disk in an exhausted rack, in another cell or in maintenance is chosen if there is no
+// Redundancy comes first: a disk in an exhausted domain, in another cell or in maintenance is chosen if there is no
 // other.
 std::optional<DiskId> SlotPlanner::select_destination(GroupId id, std::size_t slot) {
   const Group& group = map_.groups[id];
@@ -382,7 +390,7 @@ std::optional<std::size_t> SlotPlanner::find_misplaced_slot(const Group& group) 
     const DiskId disk = group.disks[slot];
     const NodeInfo& node = map_.nodes[disk.node];
     if (map_.is_disk_draining(disk) && get_load(disk).outgoing_count < max_moves_per_disk_) return slot;
-    if (node.rack.empty() || !topology_.is_rack_exhausted(group, slot, disk.node)) continue;
+    if ((node.rack.empty() && node.zone.empty()) || !topology_.is_domain_exhausted(group, slot, disk.node)) continue;
     if (!result || get_load(disk).excess > get_load(group.disks[*result]).excess) result = slot;
   }
   return result;
@@ -405,7 +413,7 @@ void SlotPlanner::move_misplaced_members(bool is_rebalance_paused) {
     if (!destination || get_load(*destination).incoming_count >= max_moves_per_disk_ ||
         exceeds_maintenance_limit(group, *slot, destination->node))
       continue;
-    if (is_draining || !topology_.is_rack_exhausted(group, *slot, destination->node)) {
+    if (is_draining || !topology_.is_domain_exhausted(group, *slot, destination->node)) {
       move_slot(id, *slot, *destination);
     }
   }
@@ -498,7 +506,7 @@ std::optional<DiskId> SlotPlanner::move_any_slot(DiskId source, const DiskSet& d
       const std::size_t slot = std::ranges::find(group.disks, source) - group.disks.begin();
       if (has_other_member_on(group, slot, destination.node) ||
           exceeds_maintenance_limit(group, slot, destination.node) ||
-          topology_.is_rack_exhausted(group, slot, destination.node) || !is_movable(id, slot)) {
+          topology_.is_domain_exhausted(group, slot, destination.node) || !is_movable(id, slot)) {
         continue;
       }
       move_slot(id, slot, destination);

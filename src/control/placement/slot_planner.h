@@ -79,6 +79,14 @@ class SlotPlanner {
   // draining node is the last choice.
   void replace_lost_members(const std::set<DiskId>& emptied_disks);
 
+  // Gives a temporary member to each group that lacks a commit quorum because of lost members and `absent_nodes`, which
+  // are down. The conditions are those of a repair.
+  void appoint_temporary_members(const std::set<NodeId>& absent_nodes);
+
+  // Returns the slots of temporary members to those that are up again, within `max_moves_per_disk`. If the earlier
+  // member is lost or cannot take its slot, the temporary one becomes its replacement.
+  void release_temporary_members();
+
   // Moves the slots of `nodes`, which are up but cut off from too many others to take part in a repair. A slot moves
   // only while the members on other nodes are synced, and within `max_moves_per_disk`.
   void replace_cut_off_members(const std::set<NodeId>& nodes);
@@ -94,7 +102,7 @@ class SlotPlanner {
   // The moves below take one complete slot at a time from groups whose nine members are synced, and keep to
   // `max_moves_per_disk`.
 
-  // Moves the slots of draining nodes, and unless `is_rebalance_paused`, those that exceed the limit of a rack.
+  // Moves the slots of draining nodes, and unless `is_rebalance_paused`, those that exceed the limit of a domain.
   void move_misplaced_members(bool is_rebalance_paused = false);
 
   // Moves slots from disks above their target to disks below it, until no move would reduce the difference.
@@ -129,6 +137,17 @@ class SlotPlanner {
   void update_candidates();
   void update_candidate(NodeId node);
   void move_slot(GroupId id, std::size_t slot, DiskId destination);
+
+  // The slot of a temporary member counts for the absent one, or rebalancing would fill that disk before its return.
+  void transfer_excess(DiskId source, DiskId destination) {
+    --get_load(source).excess;
+    ++get_load(destination).excess;
+  }
+
+  [[nodiscard]] bool is_epoch_full() const;
+  [[nodiscard]] std::optional<std::size_t> select_temporary_slot(GroupId id,
+                                                                 const std::set<NodeId>& absent_nodes) const;
+  [[nodiscard]] bool can_return_member(GroupId id, std::size_t slot) const;
 
   [[nodiscard]] bool can_replace_member(GroupId id, std::size_t slot) const;
   [[nodiscard]] std::size_t count_survivors(GroupId id) const;

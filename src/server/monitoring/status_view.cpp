@@ -53,6 +53,8 @@ Health assess_health(const ClusterStatus& status) {
   add_count(count_groups(1, kCriticalMissingCount), "group", "with reduced redundancy");
   if (const std::optional<RackOutlook>& rack = status.outlook.rack; rack && rack->has_enough_racks)
     add_count(rack->unprotected_racks.size(), "rack", "unprotected");
+  if (const std::optional<ZoneOutlook>& zone = status.outlook.zone; zone && zone->has_enough_zones)
+    add_count(zone->unprotected_zones.size(), "zone", "unprotected");
   add_count(status.unchecked_slot_count, "group member", "catching up");
   if (status.is_repair_late) problems.emplace_back("repair_deadline cannot be met");
   add_count(status.failed_disks.size(), "disk", "failed");
@@ -92,23 +94,30 @@ Json describe_headroom(const ClusterStatus& status) {
   }
   return {{"now", status.get_headroom(status.capacity)},
           {"without_two_nodes", status.get_headroom(status.outlook.capacity_without_two_nodes)},
-          {"without_largest_rack", rack}};
+          {"without_largest_rack", rack},
+          {"unprotected_zones", status.outlook.zone ? Json(status.outlook.zone->unprotected_zones) : Json()}};
 }
 
 std::string format_headroom(const ClusterStatus& status) {
   std::string text = fmt::format("{:.0f} units/s now, {:.0f} without two nodes", status.get_headroom(status.capacity),
                                  status.get_headroom(status.outlook.capacity_without_two_nodes));
+  const auto add_warning = [&](std::string_view level, const std::vector<std::string>& labels) {
+    if (labels.empty()) return;
+    text += fmt::format("; WARNING: objects may not survive the loss of one of these unprotected {}: {:?}", level,
+                        fmt::join(labels, ", "));
+  };
   const std::optional<RackOutlook>& rack = status.outlook.rack;
-  if (!rack) return text;
-  text += fmt::format(", {:.0f} without rack {:?}", status.get_headroom(rack->remaining_capacity), rack->largest_rack);
-  if (!rack->unprotected_racks.empty()) {
-    text += fmt::format("; WARNING: objects may not survive the loss of one of these unprotected racks: {:?}",
-                        fmt::join(rack->unprotected_racks, ", "));
+  if (rack) {
+    text +=
+        fmt::format(", {:.0f} without rack {:?}", status.get_headroom(rack->remaining_capacity), rack->largest_rack);
+    add_warning("racks", rack->unprotected_racks);
   }
-  if (rack->blocked_group_count == 0) return text;
-  return text +
-         fmt::format("; WARNING: while rack {:?} is down, {:.0f}% of the keys take no writes (five racks avoid that)",
-                     rack->worst_rack, std::ceil(100.0 * rack->blocked_group_count / status.group_count));
+  if (status.outlook.zone) add_warning("zones", status.outlook.zone->unprotected_zones);
+  if (!rack || rack->blocked_group_count == 0) return text;
+  return text + fmt::format(
+                    "; WARNING: while rack {:?} is down, {:.0f}% of the keys take writes only with temporary members "
+                    "(five racks avoid that)",
+                    rack->worst_rack, std::ceil(100.0 * rack->blocked_group_count / status.group_count));
 }
 
 Json describe_rollout(const RolloutProgress& progress) {

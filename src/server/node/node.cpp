@@ -164,6 +164,7 @@ class StorageNode final : public Node {
   void start_heartbeats() {
     NodeIdentity identity{
         .id = config_.id, .address = get_address(), .rack = config_.rack, .store = replicas_.get_store_state()};
+    identity.zone = config_.zone;
     identity.store.process_ids = process_ids_;
     identity.store.is_superseded |=
         stored_node_.boot_epoch != 0 && !has_process_tag(process_ids_, stored_node_.process_id);

@@ -84,11 +84,17 @@ class PlacementTest : public testing::Test, public MemberReports {
     return counts;
   }
 
-  [[nodiscard]] int get_max_members_per_rack() const {
+  void assign_zones(const std::function<int(NodeId)>& get_zone) {
+    for (NodeId id = 0; id < get_map().nodes.size(); ++id) editor_.edit_node(id).zone = std::to_string(get_zone(id));
+  }
+
+  [[nodiscard]] int get_max_members_per_rack() const { return get_max_members(&NodeInfo::rack); }
+
+  [[nodiscard]] int get_max_members(std::string NodeInfo::* label) const {
     int maximum = 0;
     for (const Group& group : get_map().groups) {
       std::map<std::string, int> counts;
-      for (const DiskId disk : group.disks) maximum = std::max(maximum, ++counts[get_map().nodes[disk.node].rack]);
+      for (const DiskId disk : group.disks) maximum = std::max(maximum, ++counts[get_map().nodes[disk.node].*label]);
     }
     return maximum;
   }
@@ -205,6 +211,40 @@ TEST_F(PlacementTest, UsesDistinctRacksThroughRepairAndExpansion) {
   run_moves();
   EXPECT_EQ(get_max_members_per_rack(), 1);
   EXPECT_LE(get_slot_spread(), 2);
+}
+
+TEST_F(PlacementTest, UnequalZonesHoldThreeMembersEachInDistinctRacks) {
+  add_nodes(48, 4, 12);
+  assign_zones([](NodeId id) { return std::min(id % 12 / 3, 2); });
+  create_map();
+  EXPECT_EQ(run_moves(), 0);
+  set_out(5, true);
+  run_moves();
+  EXPECT_EQ(get_max_members(&NodeInfo::zone), 3);
+  EXPECT_EQ(get_max_members_per_rack(), 1);
+}
+
+TEST_F(PlacementTest, EachCellSpansTheZones) {
+  add_nodes(45, 2);
+  assign_zones([](NodeId id) { return id % 3; });
+  create_map(/*scatter_width=*/14);
+  EXPECT_EQ(get_max_members(&NodeInfo::zone), 3);
+  EXPECT_LE(get_slot_spread(), 1);
+}
+
+TEST_F(PlacementTest, ZonesAreSpreadAfterTheirLabellingAndAfterTheReturnOfOne) {
+  add_nodes(36, 2, 12);
+  create_map();
+  assign_zones([](NodeId id) { return id % 3; });
+  for (const bool is_out : {false, true, false}) {
+    for (NodeId id = 0; id < 36; id += 3) set_out(id, is_out);
+    are_targets_synced_ = is_out;
+    run_moves();
+    if (is_out) continue;
+    EXPECT_EQ(get_max_members(&NodeInfo::zone), 3);
+    EXPECT_EQ(get_max_members_per_rack(), 1);
+    EXPECT_LE(get_slot_spread(), 2);
+  }
 }
 
 TEST_F(PlacementTest, SpreadsOverFewRacksAsFarAsPossible) {

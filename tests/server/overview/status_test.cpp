@@ -141,7 +141,7 @@ TEST(HeadroomTest, NamesTheRackWhoseLossStopsWrites) {
                              .outlook = compute_failure_outlook(map, {100, 300, 100, 100, 100, 100, 100, 100, 100})};
   EXPECT_EQ(monitoring::format_headroom(status),
             R"(280 units/s now, -40 without two nodes, -40 without rack "r1"; WARNING: while rack "r0" is down, 100% )"
-            "of the keys take no writes (five racks avoid that)");
+            "of the keys take writes only with temporary members (five racks avoid that)");
   map.nodes[8].rack = "r4";
   EXPECT_EQ(compute_failure_outlook(map, std::vector<double>(kGroupSize)).rack.value().blocked_group_count, 0);
 }

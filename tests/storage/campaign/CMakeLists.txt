@@ -3,7 +3,7 @@ add_library(tierq_campaign STATIC campaign.cpp register_client.cpp storage_audit
             durability_checker.cpp gateway_faults.cpp outage_campaign.cpp retrying_client.cpp s3_connection.cpp
             partition_campaign.cpp
             race_campaign.cpp availability_campaign.cpp partial_faults.cpp quota_campaign.cpp part_campaign.cpp
-            volume_campaign.cpp rack_campaign.cpp reboot_campaign.cpp)
+            volume_campaign.cpp rack_campaign.cpp zone_campaign.cpp reboot_campaign.cpp)
 target_include_directories(tierq_campaign PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(tierq_campaign PUBLIC tierq_sim_cluster tierq_check tierq_load tierq_registry tierq_monitoring)
 
@@ -24,7 +24,9 @@ endforeach()
 foreach(seed RANGE 1 12)
   add_test(NAME FaultCampaign.devices_seed_${seed} COMMAND fault_campaign --first-seed ${seed} --part devices)
   add_test(NAME FaultCampaign.logs_seed_${seed} COMMAND fault_campaign --first-seed ${seed} --part logs)
-  set_tests_properties(FaultCampaign.devices_seed_${seed} FaultCampaign.logs_seed_${seed} PROPERTIES LABELS campaign)
+  add_test(NAME FaultCampaign.zones_seed_${seed} COMMAND fault_campaign --first-seed ${seed} --part zones)
+  set_tests_properties(FaultCampaign.devices_seed_${seed} FaultCampaign.logs_seed_${seed} FaultCampaign.zones_seed_${seed}
+                       PROPERTIES LABELS campaign)
 endforeach()
 
 foreach(seed RANGE 1 6)

@@ -29,8 +29,8 @@ int main(int argc, char** argv) {
   app.add_option("--first-seed", first_seed, "The first seed");
   app.add_option("--count", seed_count, "The number of consecutive seeds");
   app.add_option("--part", part, "The simulation to run for each seed")
-      ->check(CLI::IsMember({"all", "faults", "devices", "logs", "splits", "outages", "racks", "reboots", "races",
-                             "availability", "partitions", "forks", "quotas", "parts", "volumes"}));
+      ->check(CLI::IsMember({"all", "faults", "devices", "logs", "splits", "outages", "racks", "zones", "reboots",
+                             "races", "availability", "partitions", "forks", "quotas", "parts", "volumes"}));
   CLI11_PARSE(app, argc, argv);
 
   bool has_failed = false;
@@ -44,6 +44,7 @@ int main(int argc, char** argv) {
     run_part("splits", tierq::campaign::run_split_campaign);
     run_part("outages", tierq::campaign::run_outage_campaign);
     run_part("racks", tierq::campaign::run_rack_campaign);
+    run_part("zones", tierq::campaign::run_zone_campaign);
     run_part("reboots", tierq::campaign::run_reboot_campaign);
     run_part("races", tierq::campaign::run_race_campaign);
     run_part("availability", tierq::campaign::run_availability_campaign);

@@ -35,7 +35,7 @@ class RackLossRun {
   RackLossRun(SimCluster& cluster, const SimClusterConfig& config, TenantId tenant, Random& random)
       : cluster_(cluster),
         simulator_(cluster.get_simulator()),
-        rack_count_(config.rack_count),
+        rack_count_(config.zone_count > 0 ? config.zone_count : config.rack_count),
         tenant_(tenant),
         random_(random),
         client_(cluster, tenant, kKeyCount, random.draw_bits()),
@@ -65,15 +65,7 @@ class RackLossRun {
   }
 
  private:
-  CampaignResult summarize_run(const Status& status) {
-    simulator_.cancel_all_tasks();
-    result_.add_failure(status);
-    result_.add_failure(client_.check_history());
-    result_.attempt_count = client_.get_attempts().size();
-    result_.success_count = std::ranges::count_if(client_.get_attempts(), &history::Attempt::is_success);
-    result_.trace_hash = simulator_.get_trace_hash();
-    return result_;
-  }
+  CampaignResult summarize_run(const Status& status) { return summarize_history(cluster_, client_, status, result_); }
 
   Status check_unnamed_racks() {
     const Result<ClusterStatus> status = simulator_.run_task(cluster_.get_admin().get_confirmed_status());
@@ -218,7 +210,7 @@ class RackLossRun {
 
   SimCluster& cluster_;
   Simulator& simulator_;
-  std::size_t rack_count_;
+  std::size_t rack_count_;  // Or that of the zones, if there are any.
   TenantId tenant_;
   Random& random_;
   RegisterClient client_;
@@ -239,6 +231,25 @@ CampaignResult run_cluster(const SimClusterConfig& config, Random& random, Campa
 }
 
 }  // namespace
+
+CampaignResult summarize_history(SimCluster& cluster, const RegisterClient& client, const Status& status,
+                                 CampaignResult result) {
+  cluster.get_simulator().cancel_all_tasks();
+  result.add_failure(status);
+  result.add_failure(client.check_history());
+  result.attempt_count = client.get_attempts().size();
+  result.success_count = std::ranges::count_if(client.get_attempts(), &history::Attempt::is_success);
+  result.trace_hash = cluster.get_simulator().get_trace_hash();
+  return result;
+}
+
+CampaignResult run_zone_loss(std::uint64_t seed) {
+  Random random(seed);
+  SimClusterConfig config = draw_config(random);
+  config.zone_count = config.rack_count;
+  config.rack_count *= random.draw_below(3);
+  return run_cluster(config, random, &RackLossRun::run_and_summarize);
+}
 
 CampaignResult run_rack_campaign(std::uint64_t seed) {
   Random random(seed);

@@ -38,10 +38,11 @@ DomainSpread make_group_spread(const ClusterMap& map, const ReportTable& reports
     if (!excluded_slots[slot] && map.is_disk_up(group.disks[slot]) && reports.is_complete(id, slot))
       spread.add_shard(slot, group.disks[slot].node);
   }
-  for (const auto& [slot, source, is_source_complete] : group.backfills) {
-    if (!excluded_slots[slot] && is_source_complete && map.is_disk_up(source) && map.is_disk_up(group.disks[slot]) &&
-        !reports.is_complete(id, slot) && !reports.lacks_new_shards(id, slot))
-      spread.add_shard(slot, source.node);
+  for (const Backfill& backfill : group.backfills) {
+    const std::size_t slot = backfill.slot;
+    if (!excluded_slots[slot] && backfill.is_source_complete && map.is_disk_up(backfill.source) &&
+        map.is_disk_up(group.disks[slot]) && !reports.is_complete(id, slot) && !reports.lacks_new_shards(id, slot))
+      spread.add_shard(slot, backfill.source.node);
   }
   return spread;
 }
@@ -59,18 +60,20 @@ std::map<GroupId, SlotSet> collect_uncertain_slots(const ClusterMap& map, const 
 }
 
 // Substitutes may protect a stripe where its group does not, but the controllers do not know their shards.
-std::vector<std::string> list_unprotected_racks(const ClusterMap& map, const ReportTable& reports) {
-  std::set<std::string_view> racks;
-  const auto add_racks = [&](GroupId id, SlotSet excluded_slots) {
-    for (const std::string_view rack : make_group_spread(map, reports, id, excluded_slots).list_unprotected_domains())
-      racks.insert(rack);
+std::vector<std::string> list_unprotected_domains(const ClusterMap& map, const ReportTable& reports,
+                                                  DomainLevel level) {
+  std::set<std::string_view> labels;
+  const auto add_labels = [&](GroupId id, SlotSet excluded_slots) {
+    for (const std::string_view label :
+         make_group_spread(map, reports, id, excluded_slots).list_unprotected_domains(level))
+      labels.insert(label);
   };
-  for (GroupId id = 0; id < map.groups.size(); ++id) add_racks(id, {});
+  for (GroupId id = 0; id < map.groups.size(); ++id) add_labels(id, {});
   for (const auto& [id, slots] : collect_uncertain_slots(map, reports)) {
-    // A spread names only racks that have one of its shards, so each slot is included once.
-    for (std::size_t slot = 0; slot < kGroupSize; ++slot) add_racks(id, SlotSet(slots).reset(slot));
+    // A spread names only domains that have one of its shards, so each slot is included once.
+    for (std::size_t slot = 0; slot < kGroupSize; ++slot) add_labels(id, SlotSet(slots).reset(slot));
   }
-  return {racks.begin(), racks.end()};
+  return {labels.begin(), labels.end()};
 }
 
 // After a restart, a member is incomplete until it has checked its shards, although it may lack none. After a split,
@@ -249,6 +252,7 @@ void HealthMonitor::describe_progress(ClusterStatus& status) const {
     const Group& group = map_.groups[id];
     for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
       if (map_.is_disk_lost(group.disks[slot]) || !group.has_backfill(slot) || reports_.is_synced(id, slot)) continue;
+      if (group.is_temporary(slot)) continue;
       // A member that has copied records reports its own backlog.
       const NodeReport* report = reports_.find_membership_report(id, slot);
       if (report != nullptr && !std::ranges::binary_search(report->unchecked_groups, id)) continue;
@@ -288,9 +292,14 @@ ClusterStatus HealthMonitor::make_status() const {
   for (std::size_t id = 0; id < map_.nodes.size(); ++id)
     node_capacities[id] = get_node_capacity(static_cast<NodeId>(id));
   status.outlook = compute_failure_outlook(map_, std::move(node_capacities));
+  const auto is_registered = [](const NodeInfo& node) { return !node.address.empty(); };
   if (std::optional<RackOutlook>& rack = status.outlook.rack) {
-    rack->unprotected_racks = list_unprotected_racks(map_, reports_);
-    rack->has_enough_racks = can_protect_domains(map_, [](const NodeInfo& node) { return !node.address.empty(); });
+    rack->unprotected_racks = list_unprotected_domains(map_, reports_, DomainLevel::kRack);
+    rack->has_enough_racks = can_protect_domains(map_, DomainLevel::kRack, is_registered);
+  }
+  if (std::ranges::any_of(map_.nodes, [](const NodeInfo& node) { return !node.zone.empty(); })) {
+    status.outlook.zone = {list_unprotected_domains(map_, reports_, DomainLevel::kZone),
+                           can_protect_domains(map_, DomainLevel::kZone, is_registered)};
   }
   return status;
 }

@@ -178,7 +178,7 @@ std::optional<double> ReportTable::compute_repair_load() const {
     std::size_t source_count = 0;
     bool has_target = false;
     for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
-      if (!map_.is_disk_up(group.disks[slot])) continue;
+      if (!map_.is_disk_up(group.disks[slot]) || group.is_temporary(slot)) continue;
       const bool is_target = map_.is_rebuilding(group, slot);
       has_target = has_target || is_target;
       source_count += is_target ? 0 : 1;

@@ -18,6 +18,11 @@ constexpr std::size_t kMaxLabelLength = 255;
 // A longer outage of the controllers says nothing about when a node failed.
 constexpr Duration kMaxLeaderlessSilence = 2s;
 
+// A node has been down for this long before a temporary member takes its vote. With the second that its detection
+// takes, this outlasts a pause of 5 s, after which two copies of the records would compete with the requests that have
+// waited.
+constexpr Duration kAbsenceTimeout = 4500ms;
+
 // Keeps the observations within one transaction of the consensus store.
 constexpr std::size_t kMaxObservationCount = 16'384;
 
@@ -33,12 +38,32 @@ Status validate_heartbeat(const control::Heartbeat& heartbeat, const ClusterMap&
                                               heartbeat.map_cursor.version, map.epoch));
   }
   if (heartbeat.process_id == 0 || identity.address.empty() || identity.address.size() > kMaxLabelLength ||
-      identity.rack.size() > kMaxLabelLength || heartbeat.report.disks.size() > kMaxDiskCount) {
-    return absl::InvalidArgumentError(
-        fmt::format("node {} needs a process id, an address and a rack of at most {} characters, and at most {} disks",
-                    identity.id, kMaxLabelLength, kMaxDiskCount));
+      identity.rack.size() > kMaxLabelLength || identity.zone.size() > kMaxLabelLength ||
+      heartbeat.report.disks.size() > kMaxDiskCount) {
+    return absl::InvalidArgumentError(fmt::format(
+        "node {} needs a process id, an address, a rack and a zone of at most {} characters, and at most {} disks",
+        identity.id, kMaxLabelLength, kMaxDiskCount));
   }
   return absl::OkStatus();
+}
+
+// A rack's name identifies it in the whole cluster.
+Status check_rack_zone(const ClusterMap& map, const std::map<NodeId, control::Heartbeat>& registrations,
+                       const NodeIdentity& identity) {
+  Status status;
+  const auto check_node = [&](std::size_t id, const auto& other) {
+    if (id == identity.id || other.rack != identity.rack || other.zone.empty() || other.zone == identity.zone) return;
+    status.Update(absl::PermissionDeniedError(
+        fmt::format("node {} has zone {:?}, but node {} has rack {:?} in zone {:?}. Give the racks of different zones "
+                    "different names",
+                    identity.id, identity.zone, id, other.rack, other.zone)));
+  };
+  if (identity.rack.empty() || identity.zone.empty()) return status;
+  for (std::size_t id = 0; id < map.nodes.size(); ++id) {
+    if (map.nodes[id].up) check_node(id, map.nodes[id]);
+  }
+  for (const auto& [id, heartbeat] : registrations) check_node(id, heartbeat.identity);
+  return status;
 }
 
 std::set<NodeId> find_swapped_nodes(const ClusterMap& map, const ReportTable& reports,
@@ -140,6 +165,11 @@ Result<control::Heartbeat::Reply> MapManager::handle_heartbeat(control::Heartbea
 void MapManager::record_heartbeat(control::Heartbeat heartbeat) {
   const NodeId id = heartbeat.identity.id;
   detector_.record_heartbeat(id);
+  // A node may have registered before the finalization, when the map could not store its zone.
+  if (get_map().is_upgrade_finalized() && get_map().nodes[id].zone != heartbeat.identity.zone) {
+    changed_zones_[id] = heartbeat.identity.zone;
+    request_plan();
+  }
   cut_off_detector_.record_failures(id, std::move(heartbeat.failing_nodes));
   if (reports_.store_report(id, heartbeat.process_id, heartbeat.sequence, std::move(heartbeat.report))) request_plan();
 }
@@ -163,6 +193,7 @@ Status MapManager::queue_registration(control::Heartbeat heartbeat) {
         may_have_lease(id) && !has_read_quorums_without(get_map(), reports_, id))
       return absl::OkStatus();
   }
+  if (Status status = check_rack_zone(get_map(), registrations_, heartbeat.identity); !status.ok()) return status;
   const auto queued = registrations_.find(id);
   if (queued == registrations_.end() || queued->second.process_id != heartbeat.process_id ||
       queued->second.sequence < heartbeat.sequence) {
@@ -175,6 +206,8 @@ Status MapManager::queue_registration(control::Heartbeat heartbeat) {
 void MapManager::advance_time(Duration elapsed) {
   detector_.advance_time(get_map(), elapsed);
   flap_damper_.advance_time(get_map(), detector_, elapsed);
+  if (std::set<NodeId> nodes = list_absent_nodes(); std::exchange(absent_nodes_, nodes) != nodes)
+    schedule_plan(urgent_interval_);
   if (cut_off_detector_.advance_time(get_map(), elapsed)) request_plan();
   if (const std::size_t count = list_declared_lost_nodes().size(); std::exchange(declared_lost_count_, count) != count)
     request_plan();
@@ -222,6 +255,20 @@ std::set<NodeId> MapManager::list_declared_lost_nodes() const {
   return nodes;
 }
 
+// Empty while no group can lack three members.
+std::set<NodeId> MapManager::list_absent_nodes() const {
+  std::set<NodeId> nodes;
+  std::size_t faulty_count = 0;
+  for (std::size_t index = 0; index < state_.get_map().nodes.size() && get_map().is_upgrade_finalized(); ++index) {
+    const auto id = static_cast<NodeId>(index);
+    const NodeInfo& node = get_map().nodes[id];
+    if (node.address.empty()) continue;
+    if (!node.up && !node.out && state_.get_down_time(id) <= runtime_.now() - kAbsenceTimeout) nodes.insert(id);
+    if (nodes.contains(id) || node.out || std::ranges::any_of(node.disks, &DiskInfo::failed)) ++faulty_count;
+  }
+  return faulty_count > kMaxAbsentMemberCount ? nodes : std::set<NodeId>();
+}
+
 void MapManager::set_min_write_epoch(Epoch epoch) {
   min_write_epoch_ = epoch;
   request_plan();
@@ -257,7 +304,12 @@ void MapManager::update_placement(const std::set<DiskId>& emptied_disks) {
   planner.set_maintenance_nodes(std::move(maintenance_nodes));
   planner.exclude_destinations(cut_off_detector_.list_nodes(Duration::zero()));
   planner.set_declared_lost_nodes(list_declared_lost_nodes());
+  planner.release_temporary_members();
   planner.replace_lost_members(emptied_disks);
+  const std::size_t repair_move_count = planner.get_move_count();
+  planner.appoint_temporary_members(list_absent_nodes());
+  if (const std::size_t count = planner.get_move_count() - repair_move_count; count > 0)
+    runtime_.get_logger().info("epoch {}: {} slots get temporary members", editor_.get_next_epoch(), count);
   // A node that has stopped is down before this time, so its maintenance or a mass failure still delays its repair.
   planner.replace_cut_off_members(cut_off_detector_.list_nodes(detector_.get_down_timeout() + config_.out_timeout));
   planner.replace_slow_targets();
@@ -285,9 +337,11 @@ std::optional<MapDelta> MapManager::plan_epoch() {
     flap_damper_.reset_node(id);
     record_heartbeat(std::move(heartbeat));
   }
+  for (auto& [id, zone] : std::exchange(changed_zones_, {})) editor_.edit_node(id).zone = std::move(zone);
   update_liveness();
   const std::set<DiskId> emptied_disks = update_disks(editor_, reports_, std::move(rolled_back_disks));
   weights_.update_weights(editor_, reports_, runtime_.now());
+  update_zone_protection(editor_);
   if (editor_.has_edited_nodes()) reports_.record_node_change(editor_.get_next_epoch());
   update_placement(emptied_disks);
   update_intervals();

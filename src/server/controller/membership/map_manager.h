@@ -71,6 +71,7 @@ class MapManager {
   [[nodiscard]] Liveness compute_liveness(NodeId node, Liveness current) const;
   [[nodiscard]] bool may_have_lease(NodeId node) const;
   [[nodiscard]] std::set<NodeId> list_declared_lost_nodes() const;
+  [[nodiscard]] std::set<NodeId> list_absent_nodes() const;
   void schedule_plan(Duration interval);
   void update_intervals();
   void update_liveness();
@@ -86,9 +87,11 @@ class MapManager {
   WeightTracker weights_;
   ReportTable reports_;
   std::map<NodeId, control::Heartbeat> registrations_;
+  std::map<NodeId, std::string> changed_zones_;  // Reported, but not in the map yet.
   Epoch min_write_epoch_ = 0;
   std::size_t remaining_move_count_ = 0;
   std::size_t declared_lost_count_ = 0;  // At the last `advance_time`.
+  std::set<NodeId> absent_nodes_;        // The same.
 
   // The least time since the last plan, for changes that requests wait for and for all others.
   Duration urgent_interval_{};

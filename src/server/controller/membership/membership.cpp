@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <map>
+
+#include "control/placement/failure_domains.h"
 #include "control/placement/group_creation.h"
 
 namespace tierq {
@@ -14,6 +17,8 @@ void invalidate_migration_sources(MapEditor& editor, const std::set<DiskId>& emp
     for (std::size_t index = 0; index < group.backfills.size(); ++index) {
       // Only the member had the shards that were written since the move.
       const Backfill& backfill = group.backfills[index];
+      if (backfill.is_absent_member && emptied_disks.contains(backfill.source))
+        editor.edit_group(id).backfills[index].is_absent_member = false;
       if (backfill.is_source_complete &&
           (emptied_disks.contains(backfill.source) || emptied_disks.contains(group.disks[backfill.slot]))) {
         editor.edit_group(id).backfills[index].is_source_complete = false;
@@ -131,10 +136,32 @@ std::set<DiskId> update_disks(MapEditor& editor, const ReportTable& reports, std
   return emptied_disks;
 }
 
+// A draining node counts while it has slots, because their groups may still be protected.
+void update_zone_protection(MapEditor& editor) {
+  const ClusterMap& map = editor.get_map();
+  if (std::ranges::all_of(map.nodes, [](const NodeInfo& node) { return node.zone.empty() && !node.is_zone_protected; }))
+    return;
+  const std::vector<std::uint32_t> slot_counts = count_node_slots(map);
+  std::map<std::uint16_t, bool> cells;  // Whether each can protect its zones.
+  for (std::size_t id = 0; id < map.nodes.size(); ++id) {
+    const NodeInfo& node = map.nodes[id];
+    const auto [cell, is_new] = cells.try_emplace(node.cell);
+    const auto is_counted = [&](const NodeInfo& other) {
+      return other.cell == node.cell &&
+             (is_node_eligible(other) || (other.draining && !other.out && slot_counts[&other - map.nodes.data()] > 0));
+    };
+    if (is_new) cell->second = can_protect_domains(map, DomainLevel::kZone, is_counted);
+    const bool is_protected = cell->second && !node.zone.empty();
+    if (is_protected != node.is_zone_protected)
+      editor.edit_node(static_cast<NodeId>(id)).is_zone_protected = is_protected;
+  }
+}
+
 void clear_finished_backfills(MapEditor& editor, const ReportTable& reports) {
   const ClusterMap& map = editor.get_map();
   for (GroupId id = 0; id < map.groups.size(); ++id) {
     const auto is_finished = [&](const Backfill& backfill) {
+      if (map.groups[id].is_temporary(backfill.slot)) return false;
       const NodeId holder = map.groups[id].disks[backfill.slot].node;
       // A source that is down may still have shards of the lost objects.
       const bool is_drained = backfill.source != map.groups[id].disks[backfill.slot] &&

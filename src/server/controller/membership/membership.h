@@ -18,6 +18,9 @@ std::vector<DiskInfo> get_reported_disks(const NodeInfo& node, const NodeReport&
 // that is in `emptied_disks`. Returns those of these disks that have not retained their shards.
 std::set<DiskId> update_disks(MapEditor& editor, const ReportTable& reports, std::set<DiskId> emptied_disks = {});
 
+// Sets `NodeInfo::is_zone_protected`.
+void update_zone_protection(MapEditor& editor);
+
 void clear_finished_backfills(MapEditor& editor, const ReportTable& reports);
 
 void advance_tombstone_epoch(MapEditor& editor, const ReportTable& reports);

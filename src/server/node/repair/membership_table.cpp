@@ -210,6 +210,7 @@ void MembershipTable::read_group_state(Membership& membership) const {
                                                                     membership.membership_interval.join_epoch;
                                                        }) ||
                                    membership.has_live_source;
+  membership.is_temporary = group.is_temporary(membership.slot);
   membership.lost_slot_count = lost.count();
 }
 
@@ -298,7 +299,7 @@ void MembershipTable::describe_membership(const Membership& membership, NodeRepo
   if (membership.missing.empty() && !membership.postponed && !membership.last_postponed)
     report.unchecked_groups.push_back(group);
   (membership.has_live_source ? report.rebalance_backlog_bytes : report.repair_backlog_bytes) +=
-      membership.get_backlog_bytes();
+      membership.is_temporary ? 0 : membership.get_backlog_bytes();
 
   const bool has_only_lost_keys =
       membership.is_repair_idle() && membership.postponed && !membership.postponed->shortage.may_have_copies;

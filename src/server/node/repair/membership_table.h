@@ -68,6 +68,7 @@ struct Membership {
   Epoch group_epoch = 0;
   bool has_live_source = false;      // A migration source of the slot is up, so missing shards can be copied.
   bool has_displaced_voter = false;  // The slot was taken from another disk that is still up.
+  bool is_temporary = false;         // See `Group::is_temporary`.
   std::size_t lost_slot_count = 0;   // Slots of the group that are down or being rebuilt.
 
   MemberState state = MemberState::kJoining;

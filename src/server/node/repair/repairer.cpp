@@ -45,7 +45,7 @@ std::size_t compute_urgency(const ClusterMap& map, const Membership& membership)
   if (!group.has_backfill(membership.slot)) return 0;
   std::size_t urgency = membership.lost_slot_count - 1;
   for (std::size_t slot = 0; slot < membership.slot; ++slot)
-    urgency -= map.is_disk_up(group.disks[slot]) && map.is_rebuilding(group, slot) ? 1 : 0;
+    urgency -= map.is_disk_up(group.disks[slot]) && map.is_rebuilding(group, slot) && !group.is_temporary(slot) ? 1 : 0;
   return urgency;
 }
 
@@ -55,7 +55,8 @@ bool precedes_rebuild(const ClusterMap& map, const Membership& membership) {
   if (compute_urgency(map, membership) == 0) return false;
   const Group& group = map.groups[membership.membership_interval.group];
   return std::ranges::any_of(group.backfills, [&](const Backfill& backfill) {
-    return backfill.slot > membership.slot && map.is_rebuilding(group, backfill.slot);
+    return backfill.slot > membership.slot && map.is_rebuilding(group, backfill.slot) &&
+           !group.is_temporary(backfill.slot);
   });
 }
 
@@ -92,6 +93,7 @@ const Bytes* find_new_key(const Membership& membership) {
 }
 
 bool has_work(const Membership& membership, bool is_rebalancing, TimePoint now) {
+  if (membership.is_temporary) return false;
   if (membership.has_live_source && !is_rebalancing)
     return membership.new_key_retry_time <= now && find_new_key(membership) != nullptr;
   if (membership.repair_retry_time > now) return false;

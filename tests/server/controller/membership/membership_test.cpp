@@ -63,8 +63,13 @@ TEST_F(MembershipTest, RestartsAndFlappingCauseNoRebuild) {
 
 TEST_F(MembershipTest, MassFailureCausesNoRepairAndSparesTheLastNodesToReturn) {
   start_cluster(30);
+  const std::vector<Group> groups = get_map().groups;
   for (int id = 0; id < 10; ++id) nodes_[id].process->pause();
-  simulator_.run_for(20s);
+  simulator_.run_for(5s);
+  EXPECT_TRUE(has_initial_placement());
+  simulator_.run_for(15s);
+  for (const Group& group : get_map().groups)
+    EXPECT_TRUE(std::ranges::all_of(group.backfills, &Backfill::is_absent_member));
   EXPECT_TRUE(get_status().is_mass_failure);
   EXPECT_EQ(get_status().down_node_count, 10);
   for (int id = 0; id < 10; ++id) {
@@ -72,7 +77,7 @@ TEST_F(MembershipTest, MassFailureCausesNoRepairAndSparesTheLastNodesToReturn) {
     simulator_.run_for(200ms);
   }
   ASSERT_TRUE(wait_until_settled());
-  EXPECT_TRUE(has_initial_placement());
+  EXPECT_TRUE(std::ranges::equal(get_map().groups, groups, {}, &Group::disks, &Group::disks));
 }
 
 TEST_F(MembershipTest, MassFailureDoesNotPostponeTheRepairOfAnEarlierFailure) {

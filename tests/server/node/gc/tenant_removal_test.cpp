@@ -131,6 +131,7 @@ TEST_F(TenantRemovalTest, EitherTheRemovalOrAConcurrentWriteFails) {
 }
 
 TEST_F(TenantRemovalTest, InterruptedRemovalLeavesTheTenantWritableWithItsQuota) {
+  config_.node_count = kGroupSize;  // No node is left for a temporary member.
   start_with_tenant(1h);
   const TenantChange change{.action = TenantAction::kSet, .name = "removed", .terms = {.quota_bytes = 1000}};
   expect_ok(run_task(cluster_->get_admin().change_tenants({change})).status());
