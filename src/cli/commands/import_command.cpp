@@ -79,7 +79,7 @@ Status run_import(const ImportArguments& arguments) {
   umask(S_IRWXG | S_IRWXO);
   RealRuntime runtime("import");
   if (Status status = configure_network(runtime, *file); !status.ok()) return status;
-  StorageLayout layout;
+  StorageLayout layout{.is_read_only = true};
   for (const std::string& path : arguments.disk_paths) layout.volumes.push_back({path});
   const auto volume = open_node_storage(runtime, arguments.directory, std::move(layout));
   if (!volume.ok()) return volume.status();

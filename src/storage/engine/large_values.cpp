@@ -60,7 +60,7 @@ rocksdb::Status LargeValues::scan_family(const Bytes& begin, const Bytes& end, E
   return iterator->status();
 }
 
-rocksdb::Status LargeValues::recover_state(bool is_new_store) {
+rocksdb::Status LargeValues::open_for_reading() {
   if (rocksdb::Status status = log_.open_directory(); !status.ok()) return status;
   const std::unique_ptr<rocksdb::Iterator> iterator(database_.NewIterator(make_scan_options(), family_.get()));
   for (std::size_t byte = 0; byte < has_extents_.size(); ++byte) {
@@ -70,6 +70,11 @@ rocksdb::Status LargeValues::recover_state(bool is_new_store) {
     byte = get_first_byte(iterator->key().ToStringView().substr(1));
     has_extents_[byte] = true;
   }
+  return rocksdb::Status::OK();
+}
+
+rocksdb::Status LargeValues::recover_state(bool is_new_store) {
+  if (rocksdb::Status status = open_for_reading(); !status.ok()) return status;
   rocksdb::Status status = scan_family(
       {kErasedPrefix}, {kErasedPrefix + 1},
       [&](std::string_view /*key*/, std::string_view value) { return decode_extent(value, erased_.emplace_back()); });

@@ -45,6 +45,9 @@ class LargeValues {
   // match the extents, it checks all of those and stores damage reports (`KeySpace::kDamageReport`).
   rocksdb::Status recover_state(bool is_new_store);
 
+  // Replaces `recover_state` if nothing will be written, and changes no file.
+  rocksdb::Status open_for_reading();
+
   // The values that `recover_state` has reported.
   [[nodiscard]] std::uint64_t get_damaged_count() const { return damaged_count_; }
 

@@ -14,7 +14,9 @@ constexpr int kCallCountPerAttempt = 60;
 }  // namespace
 
 ReserveFile::ReserveFile(const PinnedDirectory& directory, std::uint64_t size)
-    : directory_(directory), path_(directory.get_pinned_path() + "/RESERVE"), size_(size) {
+    : directory_(directory), path_(directory.get_pinned_path() + "/RESERVE"), size_(size) {}
+
+void ReserveFile::free_if_resized() {
   struct stat info{};
   is_allocated_ = stat(path_.c_str(), &info) == 0;
   if (is_allocated_ && std::cmp_not_equal(info.st_size, size_)) free_space();

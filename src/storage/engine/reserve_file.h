@@ -14,6 +14,9 @@ class ReserveFile {
   // `directory` outlives this object. A `size` of 0 reserves nothing.
   ReserveFile(const PinnedDirectory& directory, std::uint64_t size);
 
+  // Call before `update_allocation`. Removes a file of another size.
+  void free_if_resized();
+
   // Frees the space if the volume is nearly full, and takes it again once there is plenty. Call periodically.
   void update_allocation();
 

@@ -183,6 +183,12 @@ class RocksStorage final : public Storage, private EventSource {
         readers_(runtime.get_event_loop(), kMaxReaderThreadCount, kReaderIdleTimeout),
         writer_(runtime.get_event_loop()) {}
 
+  rocksdb::Status open_for_reading() {
+    write_status_ = absl::FailedPreconditionError("the store is open for reading only");
+    is_read_only_ = true;
+    return large_values_.open_for_reading();
+  }
+
   rocksdb::Status recover_state(bool is_new_store) {
     if (gap_filter_->has_found_gap())
       logger_.error("{} has lost a log or a part of its MANIFEST, and is recovered up to there",
@@ -263,7 +269,7 @@ class RocksStorage final : public Storage, private EventSource {
     if (location.directory.empty()) {
       const std::string suffix = fmt::format("/disk-{}", disk_index);
       location.directory = directory_->get_pinned_path() + suffix;
-      location.creates_directory = true;
+      location.creates_directory = !is_read_only_;
       location.name = directory_->get_name() + suffix;
     }
     volume = open_file_volume(location, get_loop().get_timers(), volume_workers_);
@@ -388,6 +394,7 @@ class RocksStorage final : public Storage, private EventSource {
   rocksdb::Status release_status_;
   bool has_lost_segment_ = false;
 
+  bool is_read_only_ = false;
   std::vector<VolumeLocation> volume_locations_;
   std::map<std::uint8_t, std::unique_ptr<ClosableVolume>> volumes_;
   std::vector<std::unique_ptr<ClosableVolume>> closed_volumes_;  // A few for each command of an operator.
@@ -403,7 +410,7 @@ Result<std::unique_ptr<Storage>> open_rocks_storage(RealRuntime& runtime, const 
                                                     StorageLayout layout) {
   std::shared_ptr<const PinnedDirectory> pinned;
   const auto make_error = [&](const std::string& cause, bool lacks_space = false) {
-    if (lacks_space && pinned) ReserveFile(*pinned, layout.reserve_size).free_space();
+    if (lacks_space && pinned && !layout.is_read_only) ReserveFile(*pinned, layout.reserve_size).free_space();
     return Status(lacks_space ? absl::StatusCode::kOutOfRange : absl::StatusCode::kFailedPrecondition,
                   fmt::format("cannot open the store in {}: {}", directory.string(),
                               pinned ? pinned->restore_name(cause) : cause));
@@ -414,7 +421,8 @@ Result<std::unique_ptr<Storage>> open_rocks_storage(RealRuntime& runtime, const 
   if (!pin.ok()) return make_error(get_message(pin.status()));
   pinned = std::make_shared<const PinnedDirectory>(std::move(*pin));
   const std::string& path = pinned->get_pinned_path();
-  const ReserveFile reserve(*pinned, layout.reserve_size);
+  ReserveFile reserve(*pinned, layout.reserve_size);
+  if (!layout.is_read_only) reserve.free_if_resized();
   rocksdb::Options options = make_options(layout.cache_size);
   options.table_properties_collector_factories.push_back(make_deletion_run_detector(point_erased_spaces));
   options.info_log = std::make_shared<ErrorLogger>(runtime.get_logger().name(), *pinned);
@@ -432,16 +440,18 @@ Result<std::unique_ptr<Storage>> open_rocks_storage(RealRuntime& runtime, const 
   options.wal_filter = gap_filter.get();
   rocksdb::DB* database = nullptr;
   std::vector<rocksdb::ColumnFamilyHandle*> families;
-  rocksdb::Status status = rocksdb::DB::Open(
-      options, path, {{rocksdb::kDefaultColumnFamilyName, options}, {LargeValues::kFamilyName, options}}, &families,
-      &database);
+  const std::vector<rocksdb::ColumnFamilyDescriptor> descriptors = {{rocksdb::kDefaultColumnFamilyName, options},
+                                                                    {LargeValues::kFamilyName, options}};
+  rocksdb::Status status = layout.is_read_only
+                               ? rocksdb::DB::OpenForReadOnly(options, path, descriptors, &families, &database)
+                               : rocksdb::DB::Open(options, path, descriptors, &families, &database);
   if (!status.ok()) return make_error(status.ToString(), is_out_of_space(status));
   log_guard.defer_errors();
   delete families[0];  // The database has its own handle of the default family.
   auto storage = std::make_unique<RocksStorage>(runtime, pinned, std::move(gap_filter), std::move(log_guard),
                                                 space_guard, std::unique_ptr<rocksdb::DB>(database), families[1],
                                                 std::move(point_erased_spaces), reserve, std::move(layout.volumes));
-  status = storage->recover_state(inspection->is_new);
+  status = layout.is_read_only ? storage->open_for_reading() : storage->recover_state(inspection->is_new);
   if (!status.ok()) return make_error(status.ToString(), is_out_of_space(status));
   return storage;
 }

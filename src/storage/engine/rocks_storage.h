@@ -19,6 +19,9 @@ struct StorageLayout {
 
   std::uint64_t cache_size = 8 * kMiB;  // For the index's blocks.
   std::uint64_t reserve_size = 0;       // See `ReserveFile`.
+
+  // Opening changes no file, and reports no damage. Every write fails.
+  bool is_read_only = false;
 };
 
 // Opens or creates a RocksDB database in `directory`. Writes are committed in groups on a thread of their own, each

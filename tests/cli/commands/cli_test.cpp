@@ -2,7 +2,6 @@
 #include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <csignal>
 #include <nlohmann/json.hpp>
@@ -200,15 +199,13 @@ TEST_F(CliTest, DisksAreAddedAndReplacedWhileTheirNodeRuns) {
                                      HasSubstr("it is the volume of disk 0 of node 1"), testing::EndsWith("\n1\n")));
 }
 
-using KnownIssueImport = CliTest;
-
-TEST_F(KnownIssueImport, LeavesTheFilesOfTheVolumeUnchanged) {
+TEST_F(CliTest, ImportLeavesTheFilesOfTheVolumeUnchanged) {
   ASSERT_EQ(run_script(R"(tierq cluster up --directory "$DIR" --nodes 9 --gateways 1 --config small.toml
       tierq cluster down --directory "$DIR"; cp -a "$DIR/node-0/data" volume; cp -a volume original
       tierq cluster up --directory "$DIR"; tierq node import volume --config "$DIR/node-0/config.toml")"),
             0)
       << output;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(run_script("diff -qr original volume"), 0) << output, "CURRENT differ");
+  EXPECT_EQ(run_script("diff -qr original volume"), 0) << output;
 }
 
 TEST_F(CliTest, RestartEmptiesOnlyWhatItCanReplaceAndReportsARefusal) {
