@@ -29,7 +29,7 @@ returns. And its migration source must stay listed although an empty group is co
 The wait before an appointment was first 3.5 s. A pause of 5 s then started both copies, just when the waiting requests need the nodes. It is now 4.5 s.
 
 ## Results
-MEASUREMENTS
+See `docs/performance.md` for the times.
 
 ## What the campaign found
 Seed 4 of `fault_campaign --part zones` took no write during its outage. Two members of a group had restarted within a second, before the temporary member had caught up. A merge

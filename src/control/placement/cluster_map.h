@@ -92,12 +92,12 @@ struct NodeInfo {
   std::string zone;                      // The failure domain above `rack`. May be empty.
   std::vector<DiskWeight> disk_weights;  // By disk index. Missing entries have the default value.
 
+  // The nodes of its cell can form groups that survive the loss of any zone, so writes and placement count `zone`.
+  bool is_zone_protected = false;
+
   [[nodiscard]] DiskWeight get_disk_weight(std::size_t index) const {
     return index < disk_weights.size() ? disk_weights[index] : DiskWeight{};
   }
-
-  // The nodes of its cell can form groups that survive the loss of any zone, so writes and placement count `zone`.
-  bool is_zone_protected = false;
 
   [[nodiscard]] bool is_removed() const { return address.empty() && boot_epoch != 0; }
 
