@@ -36,10 +36,14 @@ Result<std::set<NodeId>> find_nodes(const ClusterMap& map, const std::string& na
 }
 
 std::string format_availability(const CapacityPlan& plan, double group_count) {
-  if (plan.unwritable_group_count + plan.unreadable_group_count == 0) return "all reads and writes go on";
   const auto format_part = [&](std::uint32_t count) {
     return fmt::format("{} of {} groups ({:.3g}% of the keys)", count, group_count, 100 * count / group_count);
   };
+  if (plan.unwritable_group_count + plan.unreadable_group_count == 0) {
+    if (plan.interrupted_group_count == 0) return "all reads and writes go on";
+    return format_part(plan.interrupted_group_count) +
+           " pause their writes until they have temporary members; all reads go on";
+  }
   return fmt::format("{} take no writes; {}", format_part(plan.unwritable_group_count),
                      plan.unreadable_group_count == 0
                          ? "all reads go on"
@@ -85,6 +89,7 @@ Task<Status> run_plan(AdminClient& admin, bool json, PlanFlags flags) {
        {"groups",
         {{"total", status.group_count},
          {"unwritable", plan.unwritable_group_count},
+         {"interrupted", plan.interrupted_group_count},
          {"unreadable", plan.unreadable_group_count}}},
        {"capacity", plan.capacity},
        {"headroom", status.get_headroom(plan.capacity)},

@@ -99,7 +99,11 @@ void count_blocked_groups(const ClusterMap& map, CapacityPlan& plan) {
       absent_count += is_up ? 0 : 1;
       shard_count += (is_up || group.has_backfill(slot)) && !map.is_rebuilding(group, slot) ? 1 : 0;
     }
-    plan.unwritable_group_count += lacks_nodes || absent_count > max_absent_count ? 1 : 0;
+    if (lacks_nodes || absent_count > max_absent_count) {
+      ++plan.unwritable_group_count;
+    } else if (absent_count > kMaxAbsentMemberCount) {
+      ++plan.interrupted_group_count;
+    }
     plan.unreadable_group_count += shard_count < kDataShardCount ? 1 : 0;
   }
 }

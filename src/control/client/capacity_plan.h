@@ -21,7 +21,8 @@ Task<Result<ClusterSnapshot>> fetch_snapshot(AdminClient& admin);
 struct CapacityPlan {
   // Right after the loss, with the nodes that are down already.
   std::uint32_t unwritable_group_count = 0;
-  std::uint32_t unreadable_group_count = 0;  // These have fewer shards left than restore a stripe.
+  std::uint32_t interrupted_group_count = 0;  // These take writes again once they have temporary members.
+  std::uint32_t unreadable_group_count = 0;   // These have fewer shards left than restore a stripe.
 
   double capacity = 0;
   std::vector<std::string> shedding;  // A prefix of `kSheddingOrder`.

@@ -410,7 +410,8 @@ TEST_F(CliTest, RolloutStopsAndResumesAndPassesLabelsAsText) {
   EXPECT_EQ(run_tierq(rollout + " --resume"), 2);
 
   EXPECT_EQ(run_for_json("tierq plan --lose 0 node-1")["groups"]["unwritable"], 0);
-  EXPECT_EQ(run_for_json("tierq plan --lose 0 1 node:2")["groups"]["unwritable"], 0);
+  EXPECT_GT(run_for_json("tierq plan --lose 0 1 node:2")["groups"]["interrupted"], 0);
+  EXPECT_GT(run_for_json("tierq plan --lose 0 1 2 3")["groups"]["unwritable"], 0);
   EXPECT_GT(run_for_json("tierq plan --lose 0 1 2 3")["groups"]["unwritable"], 0);
   EXPECT_EQ(run_tierq("plan --add 2"), 0) << output;
   EXPECT_EQ(run_tierq("plan --lose rack-1"), 2);

@@ -54,10 +54,12 @@ TEST_F(PlanTest, PredictsTheOutageAndTheSheddingOfALostRack) {
   const std::size_t group_count = snapshot.map.groups.size();
   EXPECT_THAT(plan_loss(snapshot, {0}).shedding, testing::IsEmpty());
   EXPECT_EQ(plan_loss(snapshot, {0, 3, 6, 9, 1, 4}).unreadable_group_count, group_count);
+  EXPECT_EQ(plan_loss(snapshot, {0, 3, 6, 9, 1}).unwritable_group_count, group_count);
   EXPECT_NEAR(plan_addition(snapshot, 6).capacity, 1.5 * capacity, 1);
 
   const CapacityPlan plan = plan_loss(snapshot, {0, 3, 6, 9});
-  EXPECT_EQ(plan.unwritable_group_count, group_count);
+  EXPECT_EQ(plan.unwritable_group_count, 0);
+  EXPECT_EQ(plan.interrupted_group_count, group_count);
   EXPECT_EQ(plan.unreadable_group_count, 0);
   EXPECT_EQ(plan.unplaced_slot_count, group_count);
   for (const NodeId node : {0, 3, 6, 9})
@@ -65,6 +67,7 @@ TEST_F(PlanTest, PredictsTheOutageAndTheSheddingOfALostRack) {
   fleet_->get_simulator().run_for(10s);
   EXPECT_THAT(plan.shedding, testing::Contains("bronze"));
   EXPECT_EQ(get_status().shedding, plan.shedding);
+  EXPECT_TRUE(fleet_->run_task(fleet_->put_object(0)).ok());
 }
 
 TEST_F(PlanTest, StatusForecastsWhenTheFirstNodeIsFull) {
