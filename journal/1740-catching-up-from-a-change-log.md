@@ -34,8 +34,9 @@ start command to the last vote. The machine had 32 cores and a load average of 6
 | 1 million | Chunks that fit the record cache | 3.7, 3.7 | 2.9, 2.7 |
 | 10 million | Also 16 replays at a time, and the dirty keys yield | 3.0, 2.9 | 2.3, 2.2 |
 | 10 million | The same, with the node's tables evicted from the page cache | 7.0 | 10.4 |
+| 1 million | The same, cached, at a load average of 32-40 | 1.9, 1.8, 1.7 | 2.0, 2.1, 2.1 |
 
-So the cost no longer depends on the size of the group, but these runs miss the goal of 2 s. The old code took 7 s for 1 million records and 1,500 missed keys, on a quiet machine.
+So the cost no longer depends on the size of the group, but only the runs on the less loaded machine meet the goal of 2 s. That run was not repeated with 10 million records. The old code took 7 s for 1 million records and 1,500 missed keys, on a quiet machine.
 
 - **Wrong guess: "the record cache makes the repeated reads free."** A merge reads a key four times, and a table of the cache starts over at 220 entries. With chunks of 256, every read went to RocksDB: 38% of the samples. With 192 and a reservation it is 29%, of which 21 points are the first read.
 - **The event loop bounds the rest,** with two thirds of the CPU time. One lookup of the member's own record per key is needed for its digest and counters.

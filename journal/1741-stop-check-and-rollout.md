@@ -25,8 +25,14 @@ A node is done when its command has succeeded and its boot epoch has risen, beca
 Labels reach the command in its environment. Substituting them into the text would let a node's config file run code on the operator's machine.
 
 ## Measurements
-`benchmarks/fleet/rollout.py`, one run: 60 real nodes in 10 racks with one of them dead and not repaired, and reboots of 10 s. It took 124 s. All 29,990 requests of
+`benchmarks/fleet/rollout.py`, two runs: 60 real nodes in 10 racks with one of them dead and not repaired, and reboots of 10 s. They took 124 and 116 s. All 29,990 and 36,442 requests of
 clients that never retry succeeded with the right bytes.
+
+`fleet_simulation rollout --nodes 600 --racks 40 --disks 1 --groups-per-disk 12 --io-ms 250 --keys 10000 --puts 20 --ceiling 0.15`, one run, beside a dead node and with reboots of 300 s:
+12,041 s, which is 3.34 hours and 1 s per rack beyond the reboots. None of 241,774 PUTs failed. It took 45 minutes to simulate, and a run with 100 groups per disk and 130 PUT/s was abandoned as too slow.
+
+That load is light, and the dead node held little, so it was repaired during the first reboot and no rack had to wait. A full node's repair takes 1.3 hours
+([473](473-how-long-300-tb-take.md)), during which each rack waits for the previous one's missed shards. If those take half as long as the reboot, that adds about 26 minutes. This is an estimate.
 
 ## A mistake
 The first version resumed with the next rack that had nodes up. After an interruption the previous rack was still rebooting, and the stop check allows two absent members.
