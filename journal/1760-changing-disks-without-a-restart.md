@@ -44,6 +44,10 @@ A start looked only at the sizes of all segments but the last, and the padding g
 | Truncate a segment when it is sealed | Not built. A segment that a crash has sealed keeps its padding. |
 | **End the padding at 256 MiB, and the entries above that** | Chosen. Only the segments that a restart or an error has sealed are read. |
 
+## Importing without a write
+`node import` opened the old index as a node does, which rewrote its files and failed on a read-only mount. The importer never writes, so it now opens RocksDB read-only, and skips the recovery of the
+value log. A directory of links to the immutable files was considered, but the value log's files are not immutable, and are too large to copy.
+
 ## Found on the way
 - A store whose volume had failed at the start had no binding in memory, and the erasure of one of its shards wrote that empty binding to the index. A later missing mount would then have been formatted.
 - On ext4 loop devices, `umount` failed right after `detach`: the descriptors of recently read segments stayed open for up to a second. No simulated test could show that.

@@ -29,7 +29,19 @@ returns. And its migration source must stay listed although an empty group is co
 The wait before an appointment was first 3.5 s. A pause of 5 s then started both copies, just when the waiting requests need the nodes. It is now 4.5 s.
 
 ## Results
-See `docs/performance.md` for the times.
+`benchmarks/data_scale/zone_outage.py`, on 15 real processes with modeled disks, while the machine's load average was 50 to 95. Three runs each:
+
+| Records in the cluster | First and last of 64 PUTs succeed after | Shards rebuilt meanwhile | Whole after the zone's restart |
+|---|---|---|---|
+| 10,000 | 5.4-6.5, 5.4-6.4, 5.3-6.3 s | 0 | 2.4, 2.4, 2.6 s |
+| 1 million | 7.8-10.7, 8.4-12.5, 8.8-13.6 s | 0 | 8.3, 9.0, 11.2 s |
+
+With the wait of 3.5 s, the first row was 4.4-5.4 s. The target of 10 s is met with few records, and missed with a million. The bound is the copy: a ninth of all stored copies of records, or 100,000 for each
+remaining node in 5 to 8 s here. With 300 million records per node it would be 50 million each, which is tens of minutes. Only a vote that does not wait for the copy removes that bound. To be safe, it needs
+the same rule as the known issue below: a merge and a read from four synced members.
+
+On 18 real processes in three zones, 610 S3 requests that began 8 s after the kill or the pause of a zone all succeeded, and so did those after three nodes in nine racks. Of the requests that began after 2 s, with a
+timeout of 2 s, the first 150 PUTs failed.
 
 ## What the campaign found
 Seed 4 of `fault_campaign --part zones` took no write during its outage. Two members of a group had restarted within a second, before the temporary member had caught up. A merge

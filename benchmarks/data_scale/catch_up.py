@@ -15,6 +15,7 @@ import signal
 import subprocess
 import time
 import urllib.parse
+from typing import Callable
 
 import boto3  # type: ignore
 from measure import Cluster, read_cpu_seconds, read_metric, wait_until
@@ -32,7 +33,7 @@ def create_client(cluster: Cluster) -> "boto3.client":
                         config=boto3.session.Config(signature_version="s3v4"), **credentials)
 
 
-def fill_cluster(cluster: Cluster, options: argparse.Namespace, settings: str = SETTINGS) -> None:
+def fill_cluster(cluster: Cluster, options: argparse.Namespace, settings: str) -> None:
     tool, placement_path = options.build_directory / "bin/data_scale_tool", options.directory / "placement"
     cluster.start(settings)
     create_client(cluster).create_bucket(Bucket="data")
@@ -84,26 +85,36 @@ def measure_outage(cluster: Cluster, options: argparse.Namespace, index: int) ->
           f"others'; whole after {whole_time - start_time:.1f} s", flush=True)
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
+def make_parser(description: str) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("build_directory", type=pathlib.Path)
     parser.add_argument("directory", type=pathlib.Path, help="is created, and deleted at the end")
     parser.add_argument("record_count", type=int)
-    parser.add_argument("--missed", type=int, default=5000, help="keys per group")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--jobs", type=int, default=2, help="stores that are filled at a time")
-    options = parser.parse_args()
+    return parser
+
+
+def run_measurements(options: argparse.Namespace, settings: str, measure_run: Callable[[Cluster, int], None]) -> None:
+    """Calls `measure_run` with a filled, whole cluster and the index of each run."""
     os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
     options.directory.mkdir()
     cluster = Cluster(options.build_directory / "bin/tierq", options.directory / "cluster")
     try:
-        fill_cluster(cluster, options)
+        fill_cluster(cluster, options, settings)
         for run in range(options.runs):
             wait_until(cluster.is_whole, 0.5)
-            measure_outage(cluster, options, run % NODE_COUNT)
+            measure_run(cluster, run)
     finally:
         cluster.run_command("cluster", "down")
         shutil.rmtree(options.directory)
+
+
+def main() -> None:
+    parser = make_parser(__doc__)
+    parser.add_argument("--missed", type=int, default=5000, help="keys per group")
+    options = parser.parse_args()
+    run_measurements(options, SETTINGS, lambda cluster, run: measure_outage(cluster, options, run % NODE_COUNT))
 
 
 if __name__ == "__main__":

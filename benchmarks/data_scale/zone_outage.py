@@ -4,17 +4,14 @@
 Needs boto3 and etcd. DIRECTORY takes about 1.5 kB per record.
 """
 
-import argparse
 import concurrent.futures
 import http.client
 import os
-import pathlib
-import shutil
 import signal
 import time
 import urllib.parse
 
-from catch_up import create_client, fill_cluster
+from catch_up import create_client, make_parser, run_measurements
 from measure import Cluster, read_metric, wait_until
 
 ZONE_COUNT = 3
@@ -54,23 +51,8 @@ def measure_outage(cluster: Cluster, zone: int) -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("build_directory", type=pathlib.Path)
-    parser.add_argument("directory", type=pathlib.Path, help="is created, and deleted at the end")
-    parser.add_argument("record_count", type=int)
-    parser.add_argument("--jobs", type=int, default=2, help="stores that are filled at a time")
-    options = parser.parse_args()
-    os.environ["AWS_EC2_METADATA_DISABLED"] = "true"
-    options.directory.mkdir()
-    cluster = Cluster(options.build_directory / "bin/tierq", options.directory / "cluster")
-    try:
-        fill_cluster(cluster, options, SETTINGS)
-        for zone in range(ZONE_COUNT):
-            wait_until(cluster.is_whole, 0.5)
-            measure_outage(cluster, zone)
-    finally:
-        cluster.run_command("cluster", "down")
-        shutil.rmtree(options.directory)
+    run_measurements(make_parser(__doc__).parse_args(), SETTINGS,
+                     lambda cluster, run: measure_outage(cluster, run % ZONE_COUNT))
 
 
 if __name__ == "__main__":

@@ -85,7 +85,10 @@ class PlacementTest : public testing::Test, public MemberReports {
   }
 
   void assign_zones(const std::function<int(NodeId)>& get_zone) {
-    for (NodeId id = 0; id < get_map().nodes.size(); ++id) editor_.edit_node(id).zone = std::to_string(get_zone(id));
+    for (std::size_t index = 0; index < get_map().nodes.size(); ++index) {
+      const auto id = static_cast<NodeId>(index);
+      editor_.edit_node(id).zone = std::to_string(get_zone(id));
+    }
   }
 
   [[nodiscard]] int get_max_members_per_rack() const { return get_max_members(&NodeInfo::rack); }

@@ -21,11 +21,13 @@ class ZoneTest : public HealthFixture {
   }
 
   void kill_zone(NodeId zone) {
-    for (NodeId node = zone; node < config_.node_count; node += config_.zone_count) kill_node(node);
+    for (std::size_t node = zone; node < config_.node_count; node += config_.zone_count)
+      kill_node(static_cast<NodeId>(node));
   }
 
   void restart_zone(NodeId zone) {
-    for (NodeId node = zone; node < config_.node_count; node += config_.zone_count) restart_node(node);
+    for (std::size_t node = zone; node < config_.node_count; node += config_.zone_count)
+      restart_node(static_cast<NodeId>(node));
   }
 
   // The least number of distinct shards that a key has outside the nodes with one remainder modulo `domain_count`.
