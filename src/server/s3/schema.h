@@ -6,7 +6,6 @@
 
 #include "base/codec.h"
 #include "server/s3/request/checksum.h"
-#include "storage/store/counted_manifest.h"
 #include "storage/store/record.h"
 
 // How S3 entities are stored in a tenant's key space. docs/s3-format.md describes it. Every later release must read
@@ -58,14 +57,6 @@ inline constexpr std::string_view kUnconditionalField = "x-tierq-unconditional";
 
 // Another such element. It has the creation time of a multipart object's bucket, in nanoseconds.
 inline constexpr std::string_view kBucketCreationTimeField = "x-tierq-bucket-creation-time";
-
-// Another such element, without a value. The metadata is then stored behind a `CountedManifest`.
-inline constexpr std::string_view kCountedField = "x-tierq-counted";
-
-inline bool is_counted(const ObjectMetadata& metadata) {
-  return metadata.part_count > 0 &&
-         std::ranges::find(metadata.fields, kCountedField, &Parameter::name) != metadata.fields.end();
-}
 
 struct ManifestEntry {
   std::uint16_t part_number = 0;
@@ -158,19 +149,12 @@ std::string format_etag(std::string_view md5, std::uint32_t part_count = 0);
 template <typename T>
 Bytes encode_stored(const T& value) {
   Bytes output(1, kFormatVersion);
-  if constexpr (std::same_as<T, ObjectMetadata>) {
-    if (is_counted(value))
-      output.insert(0, wire::encode(CountedManifest{.byte_count = static_cast<std::int64_t>(value.size)}));
-  }
   wire::append_encoded(output, value);
   return output;
 }
 
 template <typename T>
 Result<T> decode_stored(std::string_view input) {
-  if (std::same_as<T, ObjectMetadata> && input.size() > CountedManifest::kSize &&
-      input.starts_with(static_cast<char>(CountedManifest::kTag)))
-    input.remove_prefix(CountedManifest::kSize);
   if (!input.starts_with(kFormatVersion)) return absl::InternalError("a stored S3 value has an unknown format version");
   std::optional<T> value = wire::decode<T>(input.substr(1));
   if (!value) return absl::DataLossError("a stored S3 value is malformed");

@@ -4,7 +4,6 @@
 #include "base/random.h"
 #include "runtime/storage_keys.h"
 #include "storage/store/collection_entry.h"
-#include "storage/store/counted_manifest.h"
 #include "storage/store/tail_stripe.h"
 
 namespace tierq {
@@ -76,9 +75,7 @@ std::int64_t get_quota_bytes(std::string_view key, const Record& record) {
   if (key.size() < sizeof(TenantId) || is_tail_stripe_key(key)) return 0;
   if (!record.exists) return -find_credit(record).value_or(TombstoneCredit()).garbage_bytes;
   if (const std::optional<CollectionEntry> entry = find_collection_entry(key, record)) return -entry->garbage_bytes;
-  const bool is_s3_object = key.substr(sizeof(TenantId)).starts_with('o');
-  return static_cast<std::int64_t>(record.get_object_layout().modeled_size) +
-         (is_s3_object ? get_counted_bytes(record.metadata) : 0);
+  return static_cast<std::int64_t>(record.get_object_layout().modeled_size);
 }
 
 void MembershipIntervalBytes::add_bytes(TenantId tenant, std::int64_t change) {

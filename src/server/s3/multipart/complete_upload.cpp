@@ -209,19 +209,6 @@ Task<Status> take_over_completion(Operation& operation, UploadCloser& closer, co
   co_return status;
 }
 
-// Makes `object` count its own size if the upload's entry is available, and yields that entry.
-Task<Result<StoredCollection>> prepare_counted_manifest(TenantStore& store, const Upload& upload,
-                                                        ObjectMetadata& object) {
-  std::erase_if(object.fields, [](const Parameter& field) { return field.name == kCountedField; });
-  if (!store.is_upgrade_finalized()) co_return absl::FailedPreconditionError("the upgrade is not finalized");
-  if (Status status = co_await store_collection_intent(store, upload.id, {upload.name, kReplacedPartsDelay});
-      !status.ok())
-    co_return status;
-  Result<StoredCollection> entry = co_await load_collection(store, upload.id);
-  if (entry.ok()) object.fields.push_back({std::string(kCountedField), ""});
-  co_return entry;
-}
-
 // Yields whether this request has completed `upload`. If not, the upload has changed. `object` is kept between the
 // attempts.
 Task<Result<bool>> try_complete_upload(Operation& operation, UploadCloser& closer, Upload upload,
@@ -263,15 +250,7 @@ Task<Result<bool>> try_complete_upload(Operation& operation, UploadCloser& close
     for (const AffectedUpload& affected : affected_uploads)
       co_await PartCollector::announce_upload(operation.store, affected);
   }
-  Result<StoredCollection> entry = co_await prepare_counted_manifest(operation.store, upload, completion.object);
   const Status status = co_await closer.begin_completion(upload, completion, is_conditional);
-  if (entry.ok()) {
-    affected_uploads.push_back({upload.id, upload.name});
-    // The entry's version shows that no part has been deleted. After a failure, the collector raises the entry.
-    entry->garbage_bytes += static_cast<std::int64_t>(completion.object.size);
-    if (status.ok() && closer.get_applied_object())
-      (co_await replace_collection(operation.store, *entry, {})).IgnoreError();
-  }
   // A completion that a concurrent write has superseded succeeds without a manifest.
   if (status.ok() && !closer.get_applied_object()) affected_uploads.push_back({upload.id, upload.name});
   for (AffectedUpload& affected : affected_uploads)

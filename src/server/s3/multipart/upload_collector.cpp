@@ -159,13 +159,8 @@ Task<Status> UploadCollector::advance_collection(TenantStore& store, Step& step)
   const bool is_unreferenced = garbage->phase == UploadPhase::kUnreferenced;
   // Another request may have announced a write that it has yet to commit, so the entry stays until the nodes offer it.
   if (is_announced && !is_unreferenced && garbage->phase != UploadPhase::kUnknown) {
-    entry->garbage_bytes = garbage->byte_count + garbage->counted_bytes;
+    entry->garbage_bytes = garbage->byte_count;
     co_return co_await replace_unless_full(store, *entry, {});
-  }
-  if (garbage->byte_count == 0 && garbage->counted_bytes > 0) {
-    entry->state = {step.state.object, kReplacedPartsDelay, garbage->phase};
-    entry->garbage_bytes = garbage->counted_bytes;
-    co_return co_await replace_unless_full(store, *entry, kCountedEntryDelay);
   }
   // The sweeps delete the pointers of a current object.
   if (garbage->byte_count == 0 && !is_unreferenced) co_return co_await remove_collection(store, *entry);
@@ -173,7 +168,7 @@ Task<Status> UploadCollector::advance_collection(TenantStore& store, Step& step)
   if (garbage->phase == step.state.phase && !is_open) co_return co_await delete_garbage(store, std::move(*garbage));
 
   entry->state = {step.state.object, is_unreferenced ? step.state.delay : kReplacedPartsDelay, garbage->phase};
-  entry->garbage_bytes = entry->exists() ? garbage->byte_count + garbage->counted_bytes : 0;
+  entry->garbage_bytes = entry->exists() ? garbage->byte_count : 0;
   if (Status status = co_await replace_unless_full(store, *entry, entry->state.delay); !status.ok()) co_return status;
   if (!is_open) enqueue_step(store.get_tenant(), {step.upload_id, entry->state}, entry->state.delay);
   co_return absl::OkStatus();

@@ -26,7 +26,6 @@ Task<Status> clear_credit(TenantStore& store, Bytes key, const Record& record, U
 }  // namespace
 
 Bytes make_delete_credit(UniqueId id, const Record& manifest) {
-  if (get_counted_bytes(manifest.metadata) > 0) return make_deleted_object_metadata(manifest);
   const std::uint64_t size = decode_stored<ObjectMetadata>(manifest.metadata).value_or(ObjectMetadata()).size;
   return encode_credit(id, static_cast<std::int64_t>(size)) + make_deleted_object_metadata(manifest);
 }

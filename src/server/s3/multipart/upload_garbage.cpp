@@ -28,12 +28,11 @@ Task<Status> record_progress(TenantStore& store, const UploadGarbage& garbage, b
     Result<StoredCollection> entry = co_await load_collection(store, garbage.upload_id);
     if (!entry.ok() || !entry->exists()) co_return entry.status();
     const bool is_same_phase = entry->state.phase == garbage.phase;
-    entry->garbage_bytes =
-        is_same_phase ? std::min(entry->garbage_bytes, garbage.byte_count + garbage.counted_bytes) : 0;
+    entry->garbage_bytes = is_same_phase ? std::min(entry->garbage_bytes, garbage.byte_count) : 0;
     if (!is_same_phase) entry->state.phase = UploadPhase::kUnknown;
-    Status status = co_await (is_same_phase && is_finished && garbage.counted_bytes == 0
-                                  ? remove_collection(store, *entry)
-                                  : replace_collection(store, *entry, is_same_phase ? kStoreTimeout : 0s));
+    Status status =
+        co_await (is_same_phase && is_finished ? remove_collection(store, *entry)
+                                               : replace_collection(store, *entry, is_same_phase ? kStoreTimeout : 0s));
     if (!absl::IsAlreadyExists(status)) co_return status;
     status = co_await backoff.wait_for_retry();
     if (!status.ok()) co_return status;
@@ -109,10 +108,7 @@ Task<Result<UploadGarbage>> find_unreferenced_keys(TenantStore& store, UploadKey
   if (!object.ok()) co_return object.status();
   if (object->part_count > 0 && object->upload_id == upload.upload_id) {
     garbage.phase = UploadPhase::kCurrent;
-    if (is_counted(*object)) garbage.counted_bytes = static_cast<std::int64_t>(object->size);
-    if (object->part_count == garbage.parts.size())
-      co_return UploadGarbage{
-          .upload_id = upload.upload_id, .phase = garbage.phase, .counted_bytes = garbage.counted_bytes};
+    if (object->part_count == garbage.parts.size()) co_return UploadGarbage{upload.upload_id, garbage.phase};
     const Result<Bytes> content = co_await store.read_stripe(std::move(*opened), 0);
     const Result<Manifest> manifest = content.ok() ? decode_stored<Manifest>(*content) : content.status();
     if (!manifest.ok()) co_return manifest.status();

@@ -8,9 +8,6 @@
 // Finds and deletes the keys of an upload that no object refers to.
 namespace tierq::s3 {
 
-// The delay of an entry that stays for as long as its counted manifest.
-inline constexpr Duration kCountedEntryDelay = 24h;
-
 struct ListedPartKey {
   PartKey key;
   std::int64_t byte_count = 0;  // That it counts against the quota.
@@ -33,7 +30,6 @@ struct UploadGarbage {
   UploadPhase phase = UploadPhase::kUnknown;
   std::vector<ListedPartKey> parts;  // Those that can be deleted.
   std::int64_t byte_count = 0;
-  std::int64_t counted_bytes = 0;  // Of the referenced parts, if their manifest counts them. The entry subtracts both.
 };
 
 // Lists the part keys with `prefix`, and calls `visit_upload` for each upload. It goes on after an error of that

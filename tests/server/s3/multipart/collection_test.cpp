@@ -26,11 +26,8 @@ class CollectionFixture : public RaceFixture {
   std::int64_t sum_part_bytes() {
     std::int64_t sum = 0;
     for (const Bytes& key : {Bytes("obucket/key"), Bytes("ubucket/key") + '\0' + upload.substr(upload.find('=') + 1)}) {
-      if (const Record record = store.get_record(1, key); !record.exists) {
+      if (const Record record = store.get_record(1, key); !record.exists)
         sum += get_quota_bytes(make_tenant_key(1, key), record);
-      } else if (key.starts_with('o')) {
-        sum += get_counted_bytes(record.metadata);
-      }
     }
     for (const auto& [key, object] : store.tenants[1]) {
       if (key.starts_with('p') || key.starts_with('g')) sum += get_quota_bytes(make_tenant_key(1, key), object->record);
@@ -199,31 +196,6 @@ TEST_P(CollectionOutageTest, PartsStopCountingAtOnceAndAreNeverSubtractedTwice) 
   EXPECT_EQ(sum_part_bytes(), 0);
 }
 
-TEST_F(CollectionTest, PartsOfAReplacedObjectStopCountingWhileTheGroupOfTheirEntryIsUnavailable) {
-  ASSERT_EQ(get_outcome(completion), "200");
-  store.get_fault = [](Step /*step*/, const Bytes& key) {
-    return key.starts_with('g') ? absl::UnavailableError("a group has no quorum") : absl::OkStatus();
-  };
-  ASSERT_EQ(get_outcome({"PUT", "/bucket/key"}), "200");
-  simulator.run_for(3 * kDeletedPartsDelay);
-  EXPECT_EQ(sum_part_bytes(), 0);
-}
-
-// The parameter is the first letter of the key whose group fails once the manifest is committed.
-class CompletionOutageTest : public CollectionTest, public testing::WithParamInterface<char> {};
-INSTANTIATE_TEST_SUITE_P(Keys, CompletionOutageTest, testing::Values('g', 'u'));
-
-TEST_P(CompletionOutageTest, AnObjectCountsOnce) {
-  store.get_fault = [this](Step /*step*/, const Bytes& key) {
-    return key.starts_with(GetParam()) && count_keys("o") > 0 ? absl::UnavailableError("a group has no quorum")
-                                                              : absl::OkStatus();
-  };
-  run_call(completion);
-  ASSERT_EQ(count_keys("o"), 1);
-  simulator.run_for(3 * kDeletedPartsDelay);
-  EXPECT_EQ(sum_part_bytes(), kPartSize);
-}
-
 using KnownIssueCollection = CollectionTest;
 
 TEST_F(KnownIssueCollection, PartsOfAReplacedObjectStopCountingWhileTheGroupOfTheirEntryIsUnavailable) {
@@ -309,28 +281,6 @@ TEST_F(ClusterCollectionTest, APutAnnouncesTheUploadThatCompletedDuringItsTransf
   const Record entry =
       simulator.run_task(cluster_->get_gateway(0).get_objects().read_record(context, "g" + id)).value();
   EXPECT_EQ(get_quota_bytes(make_tenant_key(tenant_.id, "g" + id), entry), -kPartSize);
-}
-
-TEST_F(ClusterCollectionTest, NoWriteBelowTheQuotaIsRefusedAroundACompletion) {
-  constexpr std::int64_t kSize = 1'000'000;
-  Simulator& simulator = cluster_->get_simulator();
-  const TenantChange change{.action = TenantAction::kSet, .name = "tenant", .terms = {.quota_bytes = kSize * 3 / 2}};
-  ASSERT_TRUE(simulator.run_task(cluster_->get_admin().change_tenants({change})).ok());
-  int affected_count = 0;
-  for (int index = 0; index < 40; ++index) {
-    const std::string id = run_call({"POST", "/bucket/key?uploads="}).get_value("//UploadId");
-    const std::string etag =
-        run_call({"PUT", "/bucket/key?partNumber=1&uploadId=" + id, Bytes(kSize, 'x')}).fields["etag"];
-    simulator.run_for(5s + index * 25ms);
-    ASSERT_EQ(run_call({"POST", "/bucket/key?uploadId=" + id, make_completion_body({{1, etag}})}).get_outcome(), "200");
-    bool is_refused = false;
-    for (int count = 0; count < 30; ++count, simulator.run_for(100ms))
-      is_refused = run_call({"PUT", "/bucket/empty"}).status == 507 || is_refused;
-    affected_count += is_refused ? 1 : 0;
-    ASSERT_EQ(run_call({"DELETE", "/bucket/key"}).status, 204);
-    simulator.run_for(8s);
-  }
-  EXPECT_EQ(affected_count, 0);
 }
 
 TEST_F(ClusterCollectionTest, NodesSubtractTheCreditOfATombstoneUntilItIsCleared) {
