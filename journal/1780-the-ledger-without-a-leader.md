@@ -38,3 +38,4 @@ These designs were judged on paper, so the rest is an open issue and no impossib
 | Count the manifest, and subtract the parts in the upload's key, in the write that closes it | Exact: every delete, abort and completion changes the count in its own commit. The closed upload's key must then stay a live record with a negative size. That changes the completion protocol, its model and the nodes' counters, and needs a migration of existing objects. |
 
 The last one would end the cases of overwrites. An abort would also need each part's size in the upload's key, at one contended conditional write a part.
+[Entry 1713](1713-counting-the-manifest.md) built it, and found that it is not exact.

@@ -644,4 +644,5 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1771](1771-traffic-classes.md) Traffic classes, and a tenant's own report
 - [1711](1711-design-of-the-index-journal.md) A journal and a row cache in front of RocksDB (not built)
 - [1712](1712-a-large-index.md) Lookups in a large index
+- [1713](1713-counting-the-manifest.md) Counting a multipart object in its manifest (reverted)
 - [1761](1761-zones-and-temporary-members.md) Zones and temporary members

@@ -22,12 +22,16 @@ class CollectionFixture : public RaceFixture {
     return run_call({"PUT", get_part_target(upload, part_number), Bytes(kPartSize, 'x')}).fields["etag"];
   }
 
-  // What the nodes count for the parts and their collection entries, and for the credits of tombstones.
+  // What the nodes count for the parts and their collection entries, and for the object's and the upload's
+  // keys beyond their own content.
   std::int64_t sum_part_bytes() {
     std::int64_t sum = 0;
     for (const Bytes& key : {Bytes("obucket/key"), Bytes("ubucket/key") + '\0' + upload.substr(upload.find('=') + 1)}) {
-      if (const Record record = store.get_record(1, key); !record.exists)
-        sum += get_quota_bytes(make_tenant_key(1, key), record);
+      if (const Record record = store.get_record(1, key); record.version != Version{}) {
+        const auto content_size =
+            static_cast<std::int64_t>(record.exists ? record.get_object_layout().modeled_size : 0);
+        sum += get_quota_bytes(make_tenant_key(1, key), record) - content_size;
+      }
     }
     for (const auto& [key, object] : store.tenants[1]) {
       if (key.starts_with('p') || key.starts_with('g')) sum += get_quota_bytes(make_tenant_key(1, key), object->record);
@@ -194,6 +198,21 @@ TEST_P(CollectionOutageTest, PartsStopCountingAtOnceAndAreNeverSubtractedTwice) 
   simulator.run_for(4 * kPartSweepInterval);
   expect_all_collected();
   EXPECT_EQ(sum_part_bytes(), 0);
+}
+
+// The parameter is the first letter of the key whose group fails once the manifest is committed.
+class CompletionOutageTest : public CollectionTest, public testing::WithParamInterface<char> {};
+INSTANTIATE_TEST_SUITE_P(Keys, CompletionOutageTest, testing::Values('g', 'u'));
+
+TEST_P(CompletionOutageTest, AnObjectCountsOnce) {
+  store.get_fault = [this](Step /*step*/, const Bytes& key) {
+    return key.starts_with(GetParam()) && count_keys("o") > 0 ? absl::UnavailableError("a group has no quorum")
+                                                              : absl::OkStatus();
+  };
+  run_call(completion);
+  ASSERT_EQ(count_keys("o"), 1);
+  simulator.run_for(3 * kDeletedPartsDelay);
+  EXPECT_EQ(sum_part_bytes(), kPartSize);
 }
 
 using KnownIssueCollection = CollectionTest;
