@@ -39,6 +39,10 @@ And the gateway's pipeline is created inside a map listener, so adding its own l
 ## What remains
 [failures.md](../docs/failures.md#rolled-back-volumes) has the arguments for the cases that remain: a gateway that has stopped or is silent too, a member that the writer did not wait for, and a write of 0.6.0.
 
+## The campaign
+Seeds 1-300 of `--part volumes` and 1-50 of all parts ran with this change. One failed: in seed 4 of `--part quotas`, a write met its deadline about 1 s after a restarted group had begun to vote, before the usage ledger counted that group.
+[1610](1610-late-holders-and-late-imports.md) saw the same race. Seeds 1-420 passed an hour later, but no change is known to have fixed it.
+
 ## A drain that never ended
 The changed timing failed `LostObjectTest.DrainEndsIfTheLostObjectsAreOlderThanAnExpansion`. It also failed for one of five other seeds with the replay, and for one without it.
 A group with lost objects lists them again every 1.25 s, and reports its substitutes as needed for one heartbeat meanwhile. A few groups with different phases covered every heartbeat.

@@ -1,6 +1,6 @@
 # Counting a multipart object in its manifest
 
-All results are from the simulator. The design was built in commit 78ea6c06, and reverted.
+All results are from the simulator. The design was built in commit e4d0c4cf, and reverted.
 
 ## The problem
 The parts of an overwritten object count against the quota while the group of their collection entry is unavailable. [Entry 1780](1780-the-ledger-without-a-leader.md) judged one design exact, on paper:
