@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "control/client/usage_ledger.h"
+#include "control/client/quota_messages.h"
 #include "control/placement/map_checks.h"
 #include "server/health/health_fixture.h"
 #include "storage/campaign/operator_mistakes.h"
@@ -192,6 +192,12 @@ TEST_F(SplitTest, AQuotaIsNeitherReachedNorLiftedByASplit) {
     ASSERT_TRUE(try_write(other_tenant).ok());
   }
   EXPECT_EQ(get_split_state().count, 3);
+
+  // A keeper with an earlier map would take the half of a group for the whole.
+  const NodeId member = fetch_map().groups[0].disks[0].node;
+  EXPECT_EQ(call_node(member, control::ListGroupBytes()).value().split_count, 3);
+  expect_ok(call_node(member, control::SumTenantBytes{.groups = {0}, .split_count = 3}).status());
+  EXPECT_FALSE(call_node(member, control::SumTenantBytes{.groups = {0}, .split_count = 2}).ok());
 }
 
 TEST_F(SplitTest, VolumesFromBeforeASplitRestoreGroupsThatLostAllMembers) {
