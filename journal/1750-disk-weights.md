@@ -37,6 +37,7 @@ so the reference is the disk at 8/9 of the slots. Reservations that were admitte
 | Case | Before | After |
 |---|---|---|
 | 24 real nodes on tmpfs, 50 and 200 MiB, 384 KiB objects: healthy up to | 40% (earlier survey) | 90%; at 95%, 154 of 266 PUTs get 507. One run, with no slot moved up to 90%. |
+| Four real nodes with modeled disks of a tenth of the speed join twelve | A full share; the read p99 at light load went from 24 to 82 ms (earlier survey) | 10 slots against 97. The p99 goes from 14 to 15 ms, and PUTs from 170 to 181 a second. One run. |
 | Simulator, half of 48 disks three times slower, 49% load with 50% writes, load from 700 s after the slowdown | `reservation` breaks at a p99 of 2.3 s (earlier survey, load from 6 s) | It holds. Stripe reads have a p99 of 16 ms, and writes of 22 ms. |
 
-With the load from 6 s, the second case is a brownout, and the weights do not act on purpose.
+With the load from 6 s, the last case is a brownout, and the weights do not act on purpose.

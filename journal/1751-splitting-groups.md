@@ -46,3 +46,26 @@ Each of these would have been a bug of the plain design, and the first four are 
 
 Running tasks hold a membership, and check after each suspension whether it is current. So a split ends every membership and makes two new ones, instead of auditing each task.
 Treating them as restarted would have been simpler still, but no group could vote until it had merged.
+
+## Results
+`fault_campaign --part splits` passed seeds 1 to 92. The first model had 2.9 million states; without a variable for the gateway's map, and with the reports checked apart, it has 144,000.
+
+`benchmarks/growth/tenfold-growth.toml` grows 12 nodes with one modeled disk to 24, 48, 80 and 120, at a size scale of 64. The groups split at 24, 48 and 120 nodes.
+At rest the disks had 100-101, 100-101, 60-61 and 80-81 slots. Sampled once a second from the second step on, the fullest had 176, counting the slots that it still served as a migration source.
+A new disk starts with none, and had its share within 6 s.
+
+| Run | `saved`, `answered`, `limit` | `reservation` | The worst window ends |
+|---|---|---|---|
+| Simulator | held | held | |
+| Real processes on one ext4 device | held | -6.8% | 4.5 s after 40 nodes start |
+| The same again | held | -2.2% | 4.3 s after 24 nodes start |
+| Real processes on tmpfs | held | -1.2% | 2.3 s after 40 nodes start |
+| The same with 45055c95, which never splits | held | -3.8% | 1.2 s after 24 nodes start |
+
+The real runs shared 32 cores with other work, at a load average of 30-80. The first guess was that the split's merges cause the shortfall. But in the second run the median latency
+was 100-240 ms for as long as slots moved, and also at the step to 80 nodes, which has no split. The run without splits falls short too. So the starts and the copies on a loaded machine are enough to explain it,
+but only a quiet machine can show that the split adds nothing. `isolation`, `weight` and the promises about faults were not exercised.
+
+## Not done
+- The count of an unprepared node, and the batch that stores all new counters, block its event loop. Neither was measured on a large store.
+- A cluster that starts small keeps one sequencer. Adding more means moving tenants' claims between groups.
