@@ -637,6 +637,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1740](1740-catching-up-from-a-change-log.md) Catching up from a change log
 - [1741](1741-stop-check-and-rollout.md) The stop check, and rollouts
 - [1742](1742-plans-and-drains.md) Predicting a repair, and faster drains
+- [1743](1743-repair-floor-beside-rebalancing.md) The repair floor beside a rebalancing: traced, not fixed
 - [1750](1750-disk-weights.md) Weights for disks of different sizes and speeds
 - [1751](1751-splitting-groups.md) Splitting groups
 - [1780](1780-the-ledger-without-a-leader.md) The ledger without a leader, and deleted parts during an outage
