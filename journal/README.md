@@ -648,3 +648,4 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1712](1712-a-large-index.md) Lookups in a large index
 - [1713](1713-counting-the-manifest.md) Counting a multipart object in its manifest (reverted)
 - [1761](1761-zones-and-temporary-members.md) Zones and temporary members
+- [1762](1762-abandoning-a-lost-group.md) Abandoning a lost group

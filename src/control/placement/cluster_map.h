@@ -118,6 +118,9 @@ struct Backfill {
   // temporary.
   bool is_absent_member = false;
 
+  // The operator has given up the records that the group's survivors lack. Any such entry stands for the whole group.
+  bool is_abandoned = false;
+
   friend bool operator==(const Backfill&, const Backfill&) = default;
 };
 

@@ -12,6 +12,7 @@
 #include "server/controller/log/poll_queue.h"
 #include "server/controller/log/term_runner.h"
 #include "server/controller/membership/disk_administration.h"
+#include "server/controller/membership/lost_groups.h"
 #include "server/controller/membership/stop_check.h"
 #include "server/controller/membership/upgrade_tracker.h"
 #include "server/controller/tenants/service_store.h"
@@ -391,6 +392,11 @@ class ControllerProcess final : public Controller {
           const MapManager& maps = get_leader().get_maps();
           scope_.spawn(forward_disk_change(client_, maps.get_map(), maps.get_reports(), request, responder));
         });
+    register_leader_handler<control::ListLostGroups>(admin, [this](const auto&, const auto& responder) {
+      responder.send_reply(
+          {list_lost_groups(get_leader().get_maps().get_map(), get_leader().get_maps().get_reports())});
+    });
+    register_leader_handler<control::AbandonGroups>(admin, queue_change);
     register_leader_handler<control::SetMaintenance>(admin, queue_change);
     register_leader_handler<control::PauseRebalance>(admin, queue_change);
     register_leader_handler<control::ChangeRepairSettings>(admin, queue_change);

@@ -51,6 +51,7 @@ class MapManager {
 
   Result<MapDelta> change_node(NodeId node, NodeAction action);
   Result<MapDelta> change_disk(DiskId disk, DiskAction action);
+  Result<MapDelta> abandon_groups(const std::vector<GroupId>& ids);
 
   // An epoch that changes nothing.
   MapDelta make_empty_epoch();

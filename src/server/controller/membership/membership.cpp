@@ -161,7 +161,8 @@ void clear_finished_backfills(MapEditor& editor, const ReportTable& reports) {
   const ClusterMap& map = editor.get_map();
   for (GroupId id = 0; id < map.groups.size(); ++id) {
     const auto is_finished = [&](const Backfill& backfill) {
-      if (map.groups[id].is_temporary(backfill.slot)) return false;
+      // The last report of an abandoned member that is down still calls it complete.
+      if (backfill.is_abandoned || map.groups[id].is_temporary(backfill.slot)) return false;
       const NodeId holder = map.groups[id].disks[backfill.slot].node;
       // A source that is down may still have shards of the lost objects.
       const bool is_drained = backfill.source != map.groups[id].disks[backfill.slot] &&

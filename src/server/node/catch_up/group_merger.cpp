@@ -91,9 +91,10 @@ bool awaits_replays(const Membership& membership, TimePoint start_time) {
   return membership.state == MemberState::kRestarted && start_time < membership.start_time + kReplayDelay;
 }
 
-bool can_salvage(const Membership& membership, const SourceCount& sources, TimePoint start_time,
+bool can_salvage(const Group& group, const Membership& membership, const SourceCount& sources, TimePoint start_time,
                  std::size_t replacement_count) {
-  return !awaits_replays(membership, start_time) && is_group_salvageable(sources.get_source_count(), replacement_count);
+  return !awaits_replays(membership, start_time) &&
+         is_group_salvageable(group, sources.get_source_count(), replacement_count);
 }
 
 // Whether a merge that began at `start_time` need not wait for the silent members. Records when a read quorum first
@@ -385,7 +386,7 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
   const Group& group = map.groups[request.group];
   const auto replacement_count = std::ranges::count_if(
       joining_nodes, [&](NodeId node) { return group.has_backfill(group.find_slot(node).value_or(kGroupSize)); });
-  if (!has_enough_sources() && !can_salvage(membership, sources, result.start_time, replacement_count)) {
+  if (!has_enough_sources() && !can_salvage(group, membership, sources, result.start_time, replacement_count)) {
     if (!sources.has_read_quorum()) membership.quorum_time = kNever;
     co_return absl::UnavailableError("too few members answered");
   }
