@@ -33,7 +33,10 @@ A nearly full node stores the second round like any overwrite.
 
 A record is needed until the holders have reported their counts. A timer would expire during a pause, which is when the record is needed. So only a later write of the same group, 2 s on, evicts it.
 
-Two mistakes on the way. The first replay after a power loss only finds that its connections are dead, so a retry after 1 s lost the race against another gateway's read; it now starts at 5 ms.
+That rule alone was wrong: an idle group's last write never expired. An independent check restored etcd and all volumes on purpose, to undo deletes, and the running gateway deleted the objects again.
+A write now also expires after five ticks at which a leader had its holders up. For the writes of those last 10 s, a restore looks like an accident, so the manual says to stop the gateways first.
+
+Two more mistakes on the way. The first replay after a power loss only finds that its connections are dead, so a retry after 1 s lost the race against another gateway's read; it now starts at 5 ms.
 And the gateway's pipeline is created inside a map listener, so adding its own listener invalidated the loop over them.
 
 ## What remains

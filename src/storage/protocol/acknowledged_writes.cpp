@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/codec.h"
+#include "control/client/controller_link.h"
 #include "runtime/concurrent_loop.h"
 #include "storage/protocol/abandoned_write.h"
 #include "storage/protocol/commit_round.h"
@@ -14,6 +15,10 @@ namespace {
 
 // A commit quorum that votes this long after a write has had several turns to report its write counts.
 constexpr Duration kReportDuration = 2s;
+
+// These ticks span several times the time in which a gateway notices a silent leader, and the leader a silent node.
+constexpr Duration kTickInterval = 2s;
+constexpr int kMaxReportedTickCount = 5;
 
 // Beyond this size, a new write replaces the oldest ones of its group.
 constexpr std::size_t kMaxByteCount = 16 * kMiB;
@@ -31,6 +36,7 @@ AcknowledgedWrites::AcknowledgedWrites(MapClient& maps)
     : maps_(maps), runtime_(maps.get_client().get_runtime()), replay_signal_(runtime_) {
   maps.add_listener([this] { handle_map_change(); });
   handle_map_change();
+  tasks_.spawn(expire_writes());
   tasks_.spawn(run_replays());
 }
 
@@ -92,6 +98,28 @@ void AcknowledgedWrites::check_group(GroupId group) {
   }
   maps_.set_read_barrier(this);
   replay_signal_.notify();
+}
+
+// Once the leader has the holders' write counts, only an operator's restore of etcd hides a rollback, and a replay
+// would undo that. Counting ticks keeps a pause of this process from using the time up.
+Task<> AcknowledgedWrites::expire_writes() {
+  const ClusterMap& map = maps_.get_map();
+  while (true) {
+    co_await sleep_until(runtime_, runtime_.get_next_tick(kTickInterval));
+    if (byte_count_ == 0 || maps_.get_controller_link().is_searching()) continue;
+    for (GroupId group = 0; group < writes_.size(); ++group) {
+      for (Write& write : writes_[group]) {
+        const auto is_reporting = [&](DiskId disk) {
+          return map.nodes[disk.node].up && map.nodes[disk.node].boot_epoch <= write.group_epoch;
+        };
+        const auto reporting_count = std::ranges::count_if(map.groups[group].disks, is_reporting);
+        if (std::cmp_greater_equal(reporting_count, kCommitQuorum)) ++write.reported_tick_count;
+        if (write.reported_tick_count == kMaxReportedTickCount) byte_count_ -= write.get_size();
+      }
+      std::erase_if(writes_[group],
+                    [](const Write& write) { return write.reported_tick_count == kMaxReportedTickCount; });
+    }
+  }
 }
 
 // Other gateways may read at any time, so the replays do not wait for a read of this one.

@@ -30,6 +30,7 @@ class AcknowledgedWrites final : private ReadBarrier {
     Epoch version_epoch = 0;
     Epoch group_epoch = 0;  // In which a quorum last had the record.
     TimePoint acknowledgement_time;
+    int reported_tick_count = 0;  // At which a leader had a commit quorum of that epoch marked as up.
 
     [[nodiscard]] std::size_t get_size() const { return sizeof(Write) + key.size() + encoded_record.size(); }
   };
@@ -46,6 +47,7 @@ class AcknowledgedWrites final : private ReadBarrier {
   void insert_write(GroupId group, Write write);
   void check_group(GroupId group);
   [[nodiscard]] bool needs_replay(GroupId group, const Write& write) const;
+  Task<> expire_writes();
   Task<> run_replays();
   Task<Status> replay_group(GroupId group, TimePoint deadline);
   Task<Status> finish_write(GroupId group, const Write& write, TimePoint deadline);

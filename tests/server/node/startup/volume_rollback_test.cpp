@@ -116,6 +116,21 @@ TEST_P(LastWriteTest, AGatewayThatWasPausedDuringTheRollbackReadsItsWrite) {
   expect_record(0);
 }
 
+TEST_P(LastWriteTest, AGatewayKeepsItsWriteThroughALongOutage) {
+  config_.controller.mass_failure_timeout = 1h;
+  stop_nodes_after_write(/*delay=*/0s);
+  run_for(30s);
+  start_snapshots(kGroupSize);
+  expect_record(0);
+}
+
+// The simulated rollback hides the write counts, as the restore of etcd together with the volumes does.
+TEST_P(LastWriteTest, AGatewayDoesNotUndoTheRestoreOfAClusterLongAfterItsWrite) {
+  stop_nodes_after_write(/*delay=*/12s);
+  start_snapshots(kGroupSize);
+  EXPECT_TRUE(absl::IsNotFound(run_task(get_objects().head_object(make_context(), "new")).status()));
+}
+
 TEST_P(LastWriteTest, AWriteOfTheLastSecondSurvivesOnLateHolders) {
   stop_nodes_after_write(/*delay=*/2ms);
   restart_writer();
