@@ -36,6 +36,10 @@ A record is needed until the holders have reported their counts. A timer would e
 That rule alone was wrong: an idle group's last write never expired. An independent check restored etcd and all volumes on purpose, to undo deletes, and the running gateway deleted the objects again.
 A write now also expires after five ticks at which a leader had its holders up. For the writes of those last 10 s, a restore looks like an accident, so the manual says to stop the gateways first.
 
+The same check found that the other threads of a paused gateway read before the writer's thread had replayed: 11 of 40 GETs returned a deleted object on real processes with four threads.
+Waiting for that thread would tie every read to its map and to its unavailable groups. So each thread copies the others' writes when it sees a restart, and replays them itself.
+A delete whose votes preceded the restart, but whose reply follows another thread's copy, is still known only to its own thread until that has replayed it.
+
 Two more mistakes on the way. The first replay after a power loss only finds that its connections are dead, so a retry after 1 s lost the race against another gateway's read; it now starts at 5 ms.
 And the gateway's pipeline is created inside a map listener, so adding its own listener invalidated the loop over them.
 

@@ -23,6 +23,7 @@
 #include "server/monitoring/leader_reporter.h"
 #include "server/monitoring/mailbox.h"
 #include "server/s3/s3_server.h"
+#include "storage/protocol/acknowledged_writes.h"
 
 namespace tierq::cli {
 namespace {
@@ -204,6 +205,7 @@ Status run_gateway(const std::filesystem::path& config_file) {
 
   GatewayLoop first("gateway");
   file->gateway.process_id = first.runtime.get_random().draw_bits() | 1U;
+  file->gateway.write_registry = std::make_shared<WriteRegistry>();
   retain_freed_memory();
   Status status = configure_process(first.runtime, file->gateway.test_mode, *file);
   boost::asio::thread_pool cache_writer(1);

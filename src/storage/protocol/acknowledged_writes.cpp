@@ -40,8 +40,25 @@ AcknowledgedWrites::AcknowledgedWrites(MapClient& maps)
   tasks_.spawn(run_replays());
 }
 
+AcknowledgedWrites::~AcknowledgedWrites() {
+  maps_.set_read_barrier(nullptr);
+  if (!registry_) return;
+  const std::scoped_lock lock(registry_->mutex);
+  std::erase(registry_->entries, this);
+}
+
+void AcknowledgedWrites::join_registry(std::shared_ptr<WriteRegistry> registry) {
+  registry_ = std::move(registry);
+  {
+    const std::scoped_lock lock(registry_->mutex);
+    registry_->entries.push_back(this);
+  }
+  copy_other_writes();
+}
+
 void AcknowledgedWrites::add_write(const Bytes& key, const Record& record, Epoch group_epoch, TimePoint commit_time) {
   const GroupId group = KeyLocation(key, writes_.size()).get_group();
+  const std::scoped_lock lock(mutex_);
   std::vector<Write>& writes = writes_[group];
   auto end = writes.begin();
   while (end != writes.end() &&
@@ -58,6 +75,38 @@ void AcknowledgedWrites::insert_write(GroupId group, Write write) {
 }
 
 void AcknowledgedWrites::handle_map_change() {
+  if (check_own_writes() && registry_) copy_other_writes();
+  if (!replays_.empty()) replay_signal_.notify();
+}
+
+void AcknowledgedWrites::copy_other_writes() {
+  const std::scoped_lock registry_lock(registry_->mutex);
+  for (AcknowledgedWrites* other : registry_->entries) {
+    if (other == this) continue;
+    const std::scoped_lock lock(mutex_, other->mutex_);
+    if (other->incarnation_id_ != incarnation_id_) continue;
+    for (GroupId group = 0; group < other->writes_.size(); ++group)
+      copy_writes(other->writes_.size(), group, other->writes_[group]);
+    for (const auto& [group, replay] : other->replays_) copy_writes(other->writes_.size(), group, replay.writes);
+  }
+}
+
+void AcknowledgedWrites::copy_writes(std::size_t source_group_count, GroupId source_group,
+                                     const std::vector<Write>& writes) {
+  for (const Write& write : writes) {
+    const GroupId group =
+        source_group_count == writes_.size() ? source_group : KeyLocation(write.key, writes_.size()).get_group();
+    if (write.is_copy || !needs_replay(group, write)) continue;
+    std::vector<Write>& pending = replays_[group].writes;
+    if (std::ranges::none_of(pending, [&](const Write& other) { return other.is_same(write); }))
+      pending.emplace_back(write).is_copy = true;
+    maps_.set_read_barrier(this);
+    replay_signal_.notify();
+  }
+}
+
+bool AcknowledgedWrites::check_own_writes() {
+  const std::scoped_lock lock(mutex_);
   const ClusterMap& map = maps_.get_map();
   // After a recovery, a tenant id may name another tenant.
   const bool is_recovered = std::exchange(incarnation_id_, maps_.get_incarnation_id()) != maps_.get_incarnation_id();
@@ -72,16 +121,15 @@ void AcknowledgedWrites::handle_map_change() {
     for (std::vector<Write>& writes : previous) {
       for (Write& write : writes) {
         const GroupId group = KeyLocation(write.key, writes_.size()).get_group();
-        insert_write(group, std::move(write));
+        if (!write.is_copy) insert_write(group, std::move(write));
       }
     }
   }
   const auto has_restarted = [&](const NodeInfo& node) { return node.boot_epoch > checked_epoch_; };
-  if (is_regrouped || std::ranges::any_of(map.nodes, has_restarted)) {
-    for (GroupId group = 0; group < writes_.size(); ++group) check_group(group);
-  }
+  const bool has_changed = is_regrouped || std::ranges::any_of(map.nodes, has_restarted);
+  for (GroupId group = 0; has_changed && group < writes_.size(); ++group) check_group(group);
   checked_epoch_ = map.epoch;
-  if (!replays_.empty()) replay_signal_.notify();
+  return has_changed;
 }
 
 bool AcknowledgedWrites::needs_replay(GroupId group, const Write& write) const {
@@ -107,6 +155,7 @@ Task<> AcknowledgedWrites::expire_writes() {
   while (true) {
     co_await sleep_until(runtime_, runtime_.get_next_tick(kTickInterval));
     if (byte_count_ == 0 || maps_.get_controller_link().is_searching()) continue;
+    const std::scoped_lock lock(mutex_);
     for (GroupId group = 0; group < writes_.size(); ++group) {
       for (Write& write : writes_[group]) {
         const auto is_reporting = [&](DiskId disk) {
@@ -182,12 +231,11 @@ Task<Status> AcknowledgedWrites::finish_write(GroupId group, const Write& write,
 
   const auto replay = replays_.find(group);
   if (replay == replays_.end() || group_epoch != map.get_group_epoch(group)) co_return absl::OkStatus();
+  const std::scoped_lock lock(mutex_);
   std::vector<Write>& pending = replay->second.writes;
-  const auto entry = std::ranges::find_if(pending, [&](const Write& other) {
-    return other.encoded_record == write.encoded_record && other.key == write.key;
-  });
+  const auto entry = std::ranges::find_if(pending, [&](const Write& other) { return other.is_same(write); });
   if (entry == pending.end()) co_return absl::OkStatus();
-  if (!is_expired)
+  if (!is_expired && !entry->is_copy)
     insert_write(group, {write.key, write.encoded_record, write.version_epoch, group_epoch, runtime_.now()});
   pending.erase(entry);
   if (pending.empty()) replays_.erase(replay);

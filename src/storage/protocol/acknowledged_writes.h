@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include <memory>
+#include <mutex>
 #include <vector>
 
 #include "control/client/map_client.h"
@@ -11,6 +13,8 @@
 
 namespace tierq {
 
+struct WriteRegistry;
+
 // A gateway thread's last writes in each group. Until the holders have reported their write counts, nothing else can
 // notice that all their volumes were rolled back. So once three members of a group have restarted, the thread commits
 // these records again, and reads nothing of the group before a read quorum has them. See spec/confirmation.pml.
@@ -18,7 +22,10 @@ class AcknowledgedWrites final : private ReadBarrier {
  public:
   // The listeners of `maps` must not run after the destruction.
   explicit AcknowledgedWrites(MapClient& maps);
-  ~AcknowledgedWrites() { maps_.set_read_barrier(nullptr); }
+  ~AcknowledgedWrites();
+
+  // From now on, this thread also replays the writes of the other entries, whose maps may be older. Call it once.
+  void join_registry(std::shared_ptr<WriteRegistry> registry);
 
   // A commit quorum has voted for `record` in `group_epoch`, in a round that began at `commit_time` or later.
   void add_write(const Bytes& key, const Record& record, Epoch group_epoch, TimePoint commit_time);
@@ -31,7 +38,11 @@ class AcknowledgedWrites final : private ReadBarrier {
     Epoch group_epoch = 0;  // In which a quorum last had the record.
     TimePoint acknowledgement_time;
     int reported_tick_count = 0;  // At which a leader had a commit quorum of that epoch marked as up.
+    bool is_copy = false;         // Of another thread's write.
 
+    [[nodiscard]] bool is_same(const Write& other) const {
+      return key == other.key && encoded_record == other.encoded_record;
+    }
     [[nodiscard]] std::size_t get_size() const { return sizeof(Write) + key.size() + encoded_record.size(); }
   };
 
@@ -44,6 +55,9 @@ class AcknowledgedWrites final : private ReadBarrier {
   Task<Status> try_pass(std::optional<GroupId> group, TimePoint deadline) override;
 
   void handle_map_change();
+  bool check_own_writes();  // Returns false if no node has restarted.
+  void copy_other_writes();
+  void copy_writes(std::size_t source_group_count, GroupId source_group, const std::vector<Write>& writes);
   void insert_write(GroupId group, Write write);
   void check_group(GroupId group);
   [[nodiscard]] bool needs_replay(GroupId group, const Write& write) const;
@@ -57,6 +71,8 @@ class AcknowledgedWrites final : private ReadBarrier {
 
   MapClient& maps_;
   Runtime& runtime_;
+  std::shared_ptr<WriteRegistry> registry_;
+  std::mutex mutex_;  // The owning thread holds it to change the writes or `incarnation_id_`, and others to read them.
   std::vector<std::vector<Write>> writes_;  // By group.
   std::size_t byte_count_ = 0;              // Of `writes_`.
   absl::btree_map<GroupId, Replay> replays_;
@@ -64,6 +80,12 @@ class AcknowledgedWrites final : private ReadBarrier {
   Epoch checked_epoch_ = 0;
   Signal replay_signal_;
   TaskScope tasks_;
+};
+
+// Lets each thread of a gateway process find the others' writes.
+struct WriteRegistry {
+  std::mutex mutex;  // Taken before that of an entry.
+  std::vector<AcknowledgedWrites*> entries;
 };
 
 }  // namespace tierq

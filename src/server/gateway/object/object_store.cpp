@@ -34,6 +34,7 @@ ObjectStore::ObjectStore(MapClient& maps, const TenantClient& tenants, TenantPol
       tenant_poller_(tenant_poller),
       policy_(policy),
       test_mode_(config.test_mode),
+      write_registry_(config.write_registry),
       meter_(maps.get_client().get_runtime()),
       resources_(maps.get_client().get_runtime(), config.buffer_memory,
                  [this](TenantId tenant, Resource resource, Duration duration) {
@@ -44,6 +45,7 @@ ObjectStore::ObjectStore(MapClient& maps, const TenantClient& tenants, TenantPol
 void ObjectStore::start_pipeline() {
   pipeline_ = std::make_unique<Pipeline>(maps_, policy_.make_admission(maps_, maps_.get_client().get_runtime()), meter_,
                                          resources_.cpu, quotas_);
+  if (write_registry_) pipeline_->acknowledged_writes.join_registry(write_registry_);
   stripes_ = std::make_unique<StripeStore>(*pipeline_, policy_.get_shard_selection());
   lister_ = std::make_unique<ObjectLister>(*pipeline_, resources_);
 }

@@ -80,6 +80,7 @@ class ObjectStore final : public ObjectService {
   TenantPoller& tenant_poller_;
   const Policy& policy_;
   bool test_mode_;
+  std::shared_ptr<WriteRegistry> write_registry_;
   QuotaGuard quotas_{maps_, tenants_};
   UsageMeter meter_;
   ResourceScheduler resources_;

@@ -6,6 +6,7 @@
 #include "server/node/startup/volume_fixture.h"
 #include "storage/campaign/operator_mistakes.h"
 #include "storage/campaign/volume_campaign.h"
+#include "storage/protocol/acknowledged_writes.h"
 #include "storage/store/node_metadata.h"
 
 namespace tierq {
@@ -114,6 +115,14 @@ TEST_P(LastWriteTest, AGatewayThatWasPausedDuringTheRollbackReadsItsWrite) {
   run_for(3s);
   cluster_->resume_process(cluster_->get_gateway_process(0));
   expect_record(0);
+}
+
+TEST_P(LastWriteTest, AThreadReadsTheWriteOfAnotherThatHasNotSeenTheRestart) {
+  config_.gateway.write_registry = std::make_shared<WriteRegistry>();
+  stop_nodes_after_write(/*delay=*/0s);
+  cluster_->pause_process(cluster_->get_gateway_process(0));
+  start_snapshots(kGroupSize);
+  expect_record(1);
 }
 
 TEST_P(LastWriteTest, AGatewayKeepsItsWriteThroughALongOutage) {
