@@ -1,6 +1,7 @@
 #include "storage/protocol/acknowledged_writes.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "base/codec.h"
 #include "control/client/controller_link.h"
@@ -93,13 +94,18 @@ void AcknowledgedWrites::copy_other_writes() {
 
 void AcknowledgedWrites::copy_writes(std::size_t source_group_count, GroupId source_group,
                                      const std::vector<Write>& writes) {
+  absl::btree_map<GroupId, std::vector<const Write*>> candidates;
   for (const Write& write : writes) {
     const GroupId group =
         source_group_count == writes_.size() ? source_group : KeyLocation(write.key, writes_.size()).get_group();
-    if (write.is_copy || !needs_replay(group, write)) continue;
+    if (!write.is_copy && needs_replay(group, write)) candidates[group].push_back(&write);
+  }
+  for (auto& [group, copies] : candidates) {
     std::vector<Write>& pending = replays_[group].writes;
-    if (std::ranges::none_of(pending, [&](const Write& other) { return other.is_same(write); }))
-      pending.emplace_back(write).is_copy = true;
+    absl::flat_hash_set<std::pair<std::string_view, std::string_view>> known;
+    for (const Write& write : pending) known.emplace(write.key, write.encoded_record);
+    std::erase_if(copies, [&](const Write* write) { return !known.emplace(write->key, write->encoded_record).second; });
+    for (const Write* write : copies) pending.emplace_back(*write).is_copy = true;
     maps_.set_read_barrier(this);
     replay_signal_.notify();
   }
@@ -211,7 +217,8 @@ Task<Status> AcknowledgedWrites::replay_group(GroupId group, TimePoint deadline)
   const absl::Cleanup end_replay = [this, group] {
     if (const auto entry = replays_.find(group); entry != replays_.end()) entry->second.is_running = false;
   };
-  const std::vector<Write> writes = replay->second.writes;
+  // From the back, where `finish_write` finds and erases an entry in constant time.
+  const std::vector<Write> writes(replay->second.writes.rbegin(), replay->second.writes.rend());
   (co_await run_concurrently(runtime_, writes.size(), kMaxConcurrency, [&](std::size_t index) {
     return finish_write(group, writes[index], deadline);
   })).IgnoreError();
@@ -233,11 +240,12 @@ Task<Status> AcknowledgedWrites::finish_write(GroupId group, const Write& write,
   if (replay == replays_.end() || group_epoch != map.get_group_epoch(group)) co_return absl::OkStatus();
   const std::scoped_lock lock(mutex_);
   std::vector<Write>& pending = replay->second.writes;
-  const auto entry = std::ranges::find_if(pending, [&](const Write& other) { return other.is_same(write); });
-  if (entry == pending.end()) co_return absl::OkStatus();
+  const auto entry =
+      std::ranges::find_if(pending.rbegin(), pending.rend(), [&](const Write& other) { return other.is_same(write); });
+  if (entry == pending.rend()) co_return absl::OkStatus();
   if (!is_expired && !entry->is_copy)
     insert_write(group, {write.key, write.encoded_record, write.version_epoch, group_epoch, runtime_.now()});
-  pending.erase(entry);
+  pending.erase(std::next(entry).base());
   if (pending.empty()) replays_.erase(replay);
   if (replays_.empty()) maps_.set_read_barrier(nullptr);
   co_return absl::OkStatus();
