@@ -122,7 +122,8 @@ TEST_F(PolicyChangeTest, RevocationAppliesOnceEveryQuorumHasANodeThatKnowsIt) {
   std::vector<SimProcess*> processes = list_gateways();
   for (NodeId node = 0; node < kGroupSize / 2; ++node) processes.push_back(&cluster_.get_node_process(node));
   cut_off_controllers(processes);
-  EXPECT_EQ(count_served_after({.action = TenantAction::kRotateKeys}, absl::StatusCode::kUnavailable), 0);
+  // It applies at once, and succeeds when temporary members have made up the seven.
+  EXPECT_EQ(count_served_after({.action = TenantAction::kRotateKeys}), 0);
 }
 
 TEST_F(PolicyChangeTest, RevocationSucceedsOnceSevenMembersOfEveryGroupKnowIt) {
