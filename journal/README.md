@@ -649,3 +649,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1713](1713-counting-the-manifest.md) Counting a multipart object in its manifest (reverted)
 - [1761](1761-zones-and-temporary-members.md) Zones and temporary members
 - [1762](1762-abandoning-a-lost-group.md) Abandoning a lost group
+- [1700](1700-realistic-seeds-again.md) The realistic campaign again, and writes released too late
+- [1701](1701-ceph-and-minio-on-devices.md) Ceph and MinIO on the same devices
+- [1720](1720-three-holes-in-the-lease-and-the-secrets.md) Frozen members, replaced processes and chosen secrets (not in the tree)
+- [1781](1781-tags-expiry-and-browsers.md) Tags, browsers and expiry (not in the tree)
