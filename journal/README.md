@@ -645,3 +645,4 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1711](1711-design-of-the-index-journal.md) A journal and a row cache in front of RocksDB (not built)
 - [1712](1712-a-large-index.md) Lookups in a large index
 - [1761](1761-zones-and-temporary-members.md) Zones and temporary members
+- [1720](1720-three-holes-in-the-lease-and-the-secrets.md) Frozen members, replaced processes and chosen secrets

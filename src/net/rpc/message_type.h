@@ -103,6 +103,9 @@ enum class MessageType : std::uint8_t {
   kDiscardRecords = 162,
   kAdoptNode = 163,
 
+  // The lease of a gateway, served by controllers: 177 to 179.
+  kRenewLease = 177,
+
   // Storage quotas, served by nodes: 195 to 204.
   kGetUsageLedger = 195,
   kStoreUsageLedger = 196,
@@ -110,7 +113,6 @@ enum class MessageType : std::uint8_t {
 
   // Upgrades, served by controllers: 190 to 194.
   kFinalizeUpgrade = 190,
-  kReportUpgradeBlocker = 191,
 
   // Disks: 210 to 214.
   kListDisks = 210,

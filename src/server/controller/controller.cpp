@@ -258,6 +258,9 @@ class ControllerProcess final : public Controller {
   void register_cluster_handlers() {
     register_feed(map_server_, control::FeedKind::kMap, rpc::Access::kClusterOrAdmin);
     register_feed(tenant_server_, control::FeedKind::kTenants, rpc::Access::kCluster);
+    register_leader_handler<control::RenewLease>(
+        rpc::Access::kCluster,
+        [this](auto /*request*/, const auto& responder) { get_leader().get_leases().queue_renewal(responder); });
     server_.register_handler<control::FindLeader>(
         [this](const control::FindLeader& request, const auto& responder) {
           if (request.was_answered) terms_.record_contact();
@@ -274,10 +277,6 @@ class ControllerProcess final : public Controller {
           if (const Status status = terms_.get_rollback_detector().check_node(heartbeat); !status.ok()) {
             terms_.get_recovery().prepare_late_member(heartbeat.identity.id);
             responder.send_error(status);
-            return;
-          }
-          if (!config_.secret_status.ok() && get_map().is_upgrade_finalized() && get_map().groups.empty()) {
-            responder.send_error(config_.secret_status);
             return;
           }
           terms_.find_prober()->record_failures(heartbeat.failing_nodes);
@@ -421,10 +420,6 @@ class ControllerProcess final : public Controller {
       const Status status = upgrade_.check_finalizable();
       status.ok() ? get_leader().queue_request(request, responder) : responder.send_error(status);
       terms_.notify_work();
-    });
-    server_.register_handler<control::ReportUpgradeBlocker>([this](auto request, auto responder) {
-      upgrade_.record_blocker(std::move(request.description));
-      responder.send_reply({upgrade_.is_finalized()});
     });
   }
 
