@@ -634,3 +634,4 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1691](1691-idle-processes.md) Work that does not depend on requests
 - [1710](1710-confirmation-and-replay.md) A second commit round, and a gateway that remembers
 - [1780](1780-the-ledger-without-a-leader.md) The ledger without a leader, and deleted parts during an outage
+- [1781](1781-tags-expiry-and-browsers.md) Tags, expiry and browsers

@@ -11,6 +11,9 @@
 
 namespace tierq::s3 {
 
+class AccessCache;
+class LifecycleRunner;
+
 struct Response {
   http::ResponseHead head;
   std::string body;
@@ -61,6 +64,8 @@ struct Operation {
   Md5Batcher& md5_batcher;
   BucketCache& buckets;
   PartCollector& collector;
+  AccessCache& access;
+  LifecycleRunner& lifecycle;
   TenantStore store;
 };
 

@@ -1,7 +1,9 @@
 #pragma once
 
 #include "server/s3/auth/authenticator.h"
+#include "server/s3/browser/access_cache.h"
 #include "server/s3/bucket/bucket_cache.h"
+#include "server/s3/bucket/lifecycle_runner.h"
 #include "server/s3/multipart/manifest_verifier.h"
 #include "server/s3/multipart/part_collector.h"
 #include "server/s3/request/md5_batcher.h"
@@ -14,6 +16,7 @@ class ResponseHeartbeat;
 struct ServiceOptions {
   std::vector<std::string> domains;  // Normalized; see `find_host_bucket`.
   PartCollector::TenantLister list_tenants;
+  TenantLookup find_named_tenant;  // Takes a tenant's name instead of an access key.
 };
 
 // The S3 API over an object service. It does no I/O of its own, so it runs on either runtime.
@@ -25,7 +28,9 @@ class Service final : public http::Handler {
         objects_(objects),
         domains_(std::move(options.domains)),
         authenticator_(digests_, std::move(find_tenant)),
-        collector_(runtime, objects, buckets_, std::move(options.list_tenants)) {}
+        collector_(runtime, objects, buckets_, options.list_tenants),
+        access_(runtime, objects, buckets_, std::move(options.find_named_tenant)),
+        lifecycle_(runtime, objects, buckets_, collector_, std::move(options.list_tenants)) {}
 
   Task<> handle_exchange(http::Exchange& exchange) override;
   [[nodiscard]] std::string_view get_eviction_response() const override;
@@ -46,6 +51,8 @@ class Service final : public http::Handler {
   BucketCache buckets_;
   ManifestVerifier manifests_{buckets_};
   PartCollector collector_;
+  AccessCache access_;
+  LifecycleRunner lifecycle_;
 };
 
 }  // namespace tierq::s3

@@ -59,6 +59,8 @@ std::vector<Case> list_object_cases() {
        make_completion_body({{1, "8d777f385d3dfec8815d20f7496026dc"}})},
       {"DELETE", "/bucket/KEY?uploadId=UPLOAD", "abp"},
       {"DELETE", "/bucket/KEY", "abp"},
+      {"PUT", "/bucket/KEY?tagging=", "abp", {}, "<Tagging><TagSet/></Tagging>"},
+      {"DELETE", "/bucket/KEY?tagging=", "abp"},
   };
 }
 
@@ -71,6 +73,23 @@ std::vector<Case> list_other_cases() {
       {"GET", "/bucket?acl=", "arb"},
       {"GET", "/bucket?logging=", "arb"},
       {"DELETE", "/bucket?policy=", "ab"},
+      {"DELETE", "/bucket?cors=", "ab"},
+      {"DELETE", "/bucket?lifecycle=", "ab"},
+      {"DELETE", "/bucket?tagging=", "ab"},
+      {"PUT", "/bucket?acl=", "a", {{"x-amz-acl", "private"}}},
+      {"PUT", "/bucket?tagging=", "ab", {}, "<Tagging><TagSet/></Tagging>"},
+      {"PUT",
+       "/bucket?cors=",
+       "ab",
+       {},
+       "<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin>"
+       "<AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>"},
+      {"PUT",
+       "/bucket?lifecycle=",
+       "ab",
+       {},
+       "<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter/>"
+       "<Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>"},
       {"GET", "/bucket", "arb"},
       {"GET", "/bucket?list-type=2", "arb"},
       {"GET", "/bucket?delimiter=%2F&prefix=in", "arb"},
