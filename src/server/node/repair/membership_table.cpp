@@ -104,6 +104,8 @@ MembershipPtr MembershipTable::make_membership(MembershipInterval membership_int
     membership->state = MemberState::kSynced;
     membership->merged_epoch = map.creation_epoch;
     membership->has_tracking_voters = true;
+    // No node has changed yet. Before the finalization, only a merge shows whether the voters track substitutes.
+    if (map.epoch == map.creation_epoch && map.is_upgrade_finalized()) membership->required_merge_count = 0;
   } else if (is_initial_member || records_.has_sync_marker(membership_interval).value_or(false)) {
     membership->state = MemberState::kRestarted;
   } else {
