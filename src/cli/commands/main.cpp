@@ -5,6 +5,7 @@
 
 #include "cli/commands/bench_command.h"
 #include "cli/commands/command.h"
+#include "cli/commands/group_command.h"
 
 namespace tierq::cli {
 namespace {
@@ -54,6 +55,7 @@ int main(int argc, char** argv) {
   cli::add_node_commands(program);
   cli::add_rollout_command(program);
   cli::add_plan_command(program);
+  cli::add_group_commands(program);
   cli::add_rebalance_commands(program);
   cli::add_repair_commands(program);
   cli::add_recovery_commands(program);

@@ -151,6 +151,17 @@ Task<Status> AdminClient::change_node(NodeId node, NodeAction action) {
   co_return (co_await call_leader(control::ChangeNode{runtime_.get_random().draw_bits(), node, action})).status();
 }
 
+Task<Result<std::vector<LostGroup>>> AdminClient::list_lost_groups() {
+  auto reply = co_await call_leader(control::ListLostGroups{});
+  if (!reply.ok()) co_return reply.status();
+  co_return std::move(reply->groups);
+}
+
+Task<Status> AdminClient::abandon_groups(std::vector<GroupId> groups) {
+  co_return (co_await call_leader(control::AbandonGroups{runtime_.get_random().draw_bits(), std::move(groups)}))
+      .status();
+}
+
 Task<Status> AdminClient::set_maintenance(NodeId node, std::optional<Duration> max_downtime) {
   co_return (co_await call_leader(control::SetMaintenance{runtime_.get_random().draw_bits(), node, max_downtime}))
       .status();

@@ -6,6 +6,7 @@
 
 #include "base/task.h"
 #include "control/client/cluster_access.h"
+#include "control/client/group_messages.h"
 #include "control/client/overview.h"
 #include "control/client/service_record.h"
 #include "control/client/tenant_change.h"
@@ -87,6 +88,11 @@ class AdminClient {
   Task<Status> set_rebalance_paused(bool paused);
 
   Task<Status> change_repair_settings(RepairOverrides change, bool resets_others = false);
+
+  Task<Result<std::vector<LostGroup>>> list_lost_groups();
+
+  // Irreversible: each group goes on with the records of its survivors. Fails unless all are lost and await no node.
+  Task<Status> abandon_groups(std::vector<GroupId> groups);
 
   // Switches the cluster to the current storage format, for good. Fails with kFailedPrecondition while a process runs
   // that the cluster would then refuse.

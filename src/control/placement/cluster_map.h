@@ -92,6 +92,11 @@ struct Backfill {
   // `source` was up and had every shard when it was replaced, and neither it nor the member has been emptied since.
   bool is_source_complete = false;
 
+  wire::Format4Marker format4_marker;
+
+  // The operator has given up the records that the group's survivors lack. Any such entry stands for the whole group.
+  bool is_abandoned = false;
+
   friend bool operator==(const Backfill&, const Backfill&) = default;
 };
 

@@ -29,11 +29,15 @@ inline bool can_represent_slot(const ClusterMap& map, const Group& group, const 
   return backfill.is_source_complete && map.is_disk_up(backfill.source) && !group.find_slot(backfill.source.node);
 }
 
-// Whether a group catches up from `source_count` members, beside `replacement_count` that are joining in place of
+inline bool is_abandoned(const Group& group) { return std::ranges::any_of(group.backfills, &Backfill::is_abandoned); }
+
+inline std::size_t get_min_survivor_count(const Group& group) { return is_abandoned(group) ? 0 : kMinSurvivorCount; }
+
+// Whether `group` catches up from `source_count` members, beside `replacement_count` that are joining in place of
 // migration sources. A migration source that can represent its slot counts as a source, and no other can become one.
 // The planner leaves five sources, so there are fewer only after the operator has given up a member.
-inline bool is_group_salvageable(std::size_t source_count, std::size_t replacement_count) {
-  return source_count >= kMinSurvivorCount && source_count + replacement_count == kGroupSize;
+inline bool is_group_salvageable(const Group& group, std::size_t source_count, std::size_t replacement_count) {
+  return source_count >= get_min_survivor_count(group) && source_count + replacement_count == kGroupSize;
 }
 
 }  // namespace tierq

@@ -67,6 +67,13 @@ bool has_source(const ClusterMap& map, const MemberReports& reports, GroupId id,
          });
 }
 
+std::size_t count_survivors(const ClusterMap& map, const MemberReports& reports, GroupId id) {
+  std::size_t count = 0;
+  for (std::size_t slot = 0; slot < kGroupSize; ++slot)
+    count += map.is_disk_up(map.groups[id].disks[slot]) && has_source(map, reports, id, slot) ? 1 : 0;
+  return count;
+}
+
 std::vector<DiskId> find_slow_disks(const ClusterMap& map, const MemberReports& reports) {
   return find_outliers(map, reports, &MemberReports::get_relative_speed);
 }
@@ -177,13 +184,6 @@ bool SlotPlanner::can_replace_member(GroupId id, std::size_t slot) const {
   return synced_count >= kMinSyncedCount ? joining_count < kMaxJoiningCount : can_salvage_group(id);
 }
 
-std::size_t SlotPlanner::count_survivors(GroupId id) const {
-  std::size_t count = 0;
-  for (std::size_t slot = 0; slot < kGroupSize; ++slot)
-    count += map_.is_disk_up(map_.groups[id].disks[slot]) && has_source(map_, reports_, id, slot) ? 1 : 0;
-  return count;
-}
-
 bool SlotPlanner::can_salvage_group(GroupId id) const {
   bool has_declared_lost_member = false;
   for (const DiskId disk : map_.groups[id].disks) {
@@ -191,14 +191,14 @@ bool SlotPlanner::can_salvage_group(GroupId id) const {
     if (!is_disk_declared_lost(map_, declared_lost_nodes_, disk)) return false;
     has_declared_lost_member = true;
   }
-  return has_declared_lost_member && count_survivors(id) >= kMinSurvivorCount;
+  return has_declared_lost_member && count_survivors(map_, reports_, id) >= get_min_survivor_count(map_.groups[id]);
 }
 
 // A migration source stops representing its slot once it is a member again.
 std::vector<NodeId> SlotPlanner::list_required_sources(GroupId id) const {
   const Group& group = map_.groups[id];
   std::vector<NodeId> nodes;
-  if (count_survivors(id) > kMinSurvivorCount) return nodes;
+  if (count_survivors(map_, reports_, id) > kMinSurvivorCount) return nodes;
   for (const Backfill& backfill : group.backfills) {
     if (map_.is_disk_up(group.disks[backfill.slot]) && !reports_.has_caught_up(id, backfill.slot) &&
         can_represent_slot(map_, group, backfill)) {

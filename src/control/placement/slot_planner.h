@@ -53,6 +53,9 @@ class MemberReports {
 // Whether a merge finds the records of `slot` while its holder is up.
 bool has_source(const ClusterMap& map, const MemberReports& reports, GroupId id, std::size_t slot);
 
+// The slots that are up and have a source.
+std::size_t count_survivors(const ClusterMap& map, const MemberReports& reports, GroupId id);
+
 // The live disks that have less than half the median speed, slowest first.
 std::vector<DiskId> find_slow_disks(const ClusterMap& map, const MemberReports& reports);
 
@@ -126,7 +129,6 @@ class SlotPlanner {
   void move_slot(GroupId id, std::size_t slot, DiskId destination);
 
   [[nodiscard]] bool can_replace_member(GroupId id, std::size_t slot) const;
-  [[nodiscard]] std::size_t count_survivors(GroupId id) const;
   [[nodiscard]] bool can_salvage_group(GroupId id) const;
   [[nodiscard]] std::vector<NodeId> list_required_sources(GroupId id) const;
   [[nodiscard]] bool are_members_synced(GroupId id, const std::set<NodeId>& ignored_nodes = {}) const;

@@ -102,6 +102,10 @@ enum class MessageType : std::uint8_t {
   kDiscardRecords = 162,
   kAdoptNode = 163,
 
+  // Lost groups, served by controllers: 180 to 184.
+  kListLostGroups = 180,
+  kAbandonGroups = 181,
+
   // Storage quotas, served by nodes: 195 to 204.
   kGetUsageLedger = 195,
   kStoreUsageLedger = 196,

@@ -10,6 +10,7 @@
 #include "server/controller/log/feed_server.h"
 #include "server/controller/log/poll_queue.h"
 #include "server/controller/log/term_runner.h"
+#include "server/controller/membership/lost_groups.h"
 #include "server/controller/membership/stop_check.h"
 #include "server/controller/membership/upgrade_tracker.h"
 #include "server/controller/tenants/service_store.h"
@@ -367,6 +368,11 @@ class ControllerProcess final : public Controller {
     });
     register_leader_handler<control::ChangeNode>(
         admin, [this](const auto& request, const auto& responder) { change_node(request, responder); });
+    register_leader_handler<control::ListLostGroups>(admin, [this](const auto&, const auto& responder) {
+      responder.send_reply(
+          {list_lost_groups(get_leader().get_maps().get_map(), get_leader().get_maps().get_reports())});
+    });
+    register_leader_handler<control::AbandonGroups>(admin, queue_change);
     register_leader_handler<control::SetMaintenance>(admin, queue_change);
     register_leader_handler<control::PauseRebalance>(admin, queue_change);
     register_leader_handler<control::ChangeRepairSettings>(admin, queue_change);

@@ -118,6 +118,17 @@ Result<StateChange> Leader::plan_change(const control::ChangeNode& request) {
   return change;
 }
 
+Result<StateChange> Leader::plan_change(const control::AbandonGroups& request) {
+  if (!has_slot_majority(state_.get_map())) {
+    return absl::FailedPreconditionError(
+        "the nodes that are up hold no majority of the slots. Start the others, or first name those that are lost for "
+        "good in `tierq recover --lost`");
+  }
+  Result<MapDelta> delta = maps_.abandon_groups(request.groups);
+  if (!delta.ok()) return delta.status();
+  return StateChange{.map = std::move(*delta), .request_id = request.request_id};
+}
+
 Result<StateChange> Leader::plan_change(const control::SetMaintenance& request) const {
   if (request.max_downtime.value_or(0s) < 0s) return absl::InvalidArgumentError("max_downtime must not be negative");
   const MaintenanceTable& table = state_.get_maintenance();

@@ -37,9 +37,11 @@ DomainSpread make_group_spread(const ClusterMap& map, const ReportTable& reports
     if (!excluded_slots[slot] && map.is_disk_up(group.disks[slot]) && reports.is_complete(id, slot))
       spread.add_shard(slot, group.disks[slot].node);
   }
-  for (const auto& [slot, source, is_source_complete] : group.backfills) {
-    if (!excluded_slots[slot] && is_source_complete && map.is_disk_up(source) && map.is_disk_up(group.disks[slot]) &&
-        !reports.is_complete(id, slot) && !reports.lacks_new_shards(id, slot))
+  for (const Backfill& backfill : group.backfills) {
+    const std::size_t slot = backfill.slot;
+    const DiskId source = backfill.source;
+    if (!excluded_slots[slot] && backfill.is_source_complete && map.is_disk_up(source) &&
+        map.is_disk_up(group.disks[slot]) && !reports.is_complete(id, slot) && !reports.lacks_new_shards(id, slot))
       spread.add_shard(slot, source.node);
   }
   return spread;

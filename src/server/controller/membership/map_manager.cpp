@@ -5,6 +5,7 @@
 #include "control/placement/group_creation.h"
 #include "control/placement/group_quorum.h"
 #include "control/placement/salvage.h"
+#include "server/controller/membership/lost_groups.h"
 #include "server/controller/membership/membership.h"
 #include "server/controller/membership/volume_validation.h"
 
@@ -245,6 +246,7 @@ void MapManager::update_placement(const std::set<DiskId>& emptied_disks) {
     return;
   }
   clear_finished_backfills(editor_, reports_);
+  end_abandonments(editor_, reports_);
   SlotPlanner planner(editor_, reports_, config_.max_moves_per_disk, runtime_.get_random());
   std::set<NodeId> maintenance_nodes;
   for (const auto& entry : state_.get_maintenance().entries) maintenance_nodes.insert(entry.node);
@@ -296,6 +298,13 @@ MapDelta MapManager::make_empty_epoch() {
   editor_.edit_header();
   request_plan();
   return editor_.take_delta().value_or(MapDelta());
+}
+
+Result<MapDelta> MapManager::abandon_groups(const std::vector<GroupId>& ids) {
+  if (Status status = tierq::abandon_groups(editor_, reports_, ids); !status.ok()) return status;
+  runtime_.get_logger().warn("epoch {}: the operator abandons groups [{}]", editor_.get_next_epoch(),
+                             fmt::join(ids, ", "));
+  return make_empty_epoch();
 }
 
 Result<MapDelta> MapManager::change_node(NodeId node, NodeAction action) {

@@ -46,6 +46,7 @@ class MapManager {
   std::optional<MapDelta> plan_epoch();
 
   Result<MapDelta> change_node(NodeId node, NodeAction action);
+  Result<MapDelta> abandon_groups(const std::vector<GroupId>& ids);
 
   // An epoch that changes nothing.
   MapDelta make_empty_epoch();

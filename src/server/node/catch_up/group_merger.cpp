@@ -360,7 +360,7 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
   const Group& group = map.groups[request.group];
   const auto replacement_count = std::ranges::count_if(
       joining_nodes, [&](NodeId node) { return group.has_backfill(group.find_slot(node).value_or(kGroupSize)); });
-  if (!has_enough_sources() && !is_group_salvageable(sources.get_source_count(), replacement_count)) {
+  if (!has_enough_sources() && !is_group_salvageable(group, sources.get_source_count(), replacement_count)) {
     if (!sources.has_read_quorum()) membership.quorum_time = kNever;
     co_return absl::UnavailableError("too few members answered");
   }

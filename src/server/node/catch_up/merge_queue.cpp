@@ -1,5 +1,6 @@
 #include "server/node/catch_up/merge_queue.h"
 
+#include "control/placement/salvage.h"
 #include "runtime/signal.h"
 
 namespace tierq {
@@ -52,6 +53,11 @@ Task<> MergeQueue::run_worker() {
     queue_.erase(position);
     last_start_time_ = node_.runtime.now();
     if (!membership->is_current) continue;
+    // An abandoned group may have no member to copy from.
+    if (is_abandoned(node_.maps.get_map().groups[membership->membership_interval.group])) {
+      membership->copy_cursor.reset();
+      membership->uncopied_bytes = 0;
+    }
     if (membership->copy_cursor && !(co_await merger_.copy_page(*membership)).ok()) {
       handle_failure(membership);
       continue;
