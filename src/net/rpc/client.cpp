@@ -35,7 +35,9 @@ bool Peer::check_responsive(Duration timeout) {
   return !failed_ && first_ping_time_ > now - timeout / 2;
 }
 
-bool Peer::is_failing(Duration timeout) const { return failed_ || silent_since_ <= client_.runtime_.now() - timeout; }
+bool Peer::is_failing(Duration timeout) const {
+  return failed_ || silent_since_ <= client_.runtime_.get_recent_time() - timeout;
+}
 
 void Peer::ping_if_silent(Duration silence, TimePoint now) {
   if (silent_since_ > now - silence) return;
