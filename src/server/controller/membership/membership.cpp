@@ -137,6 +137,8 @@ void clear_finished_backfills(MapEditor& editor, const ReportTable& reports) {
   const ClusterMap& map = editor.get_map();
   for (GroupId id = 0; id < map.groups.size(); ++id) {
     const auto is_finished = [&](const Backfill& backfill) {
+      // The last report of a dead member says that it is complete.
+      if (backfill.is_abandoned && !map.is_disk_up(map.groups[id].disks[backfill.slot])) return false;
       const NodeId holder = map.groups[id].disks[backfill.slot].node;
       // A source that is down may still have shards of the lost objects.
       const bool is_drained = backfill.source.node != holder && map.nodes[backfill.source.node].draining &&
