@@ -81,7 +81,7 @@ Status SimCluster::wait_until_settled(Duration timeout) {
   return poll_until_ok([this] { return check_serving(/*require_settled=*/true); }, timeout);
 }
 
-Result<Tenant> SimCluster::add_tenant(std::string name, TenantPolicy policy) {
+Result<Tenant> SimCluster::add_tenant(std::string name, const TenantPolicy& policy) {
   auto tenants = add_tenants({TenantChange::for_policy(TenantAction::kAdd, std::move(name), policy)});
   if (!tenants.ok()) return tenants.status();
   return tenants->front();

@@ -66,7 +66,7 @@ class SimCluster {
   Status wait_until_settled(Duration timeout = 10min);
 
   // Blocking. Adds a tenant and waits until every running gateway knows it.
-  Result<Tenant> add_tenant(std::string name, TenantPolicy policy = {});
+  Result<Tenant> add_tenant(std::string name, const TenantPolicy& policy = {});
 
   // Blocking. The same for a batch of `kAdd` changes.
   Result<std::vector<Tenant>> add_tenants(std::vector<TenantChange> changes, TenantChangeOptions options = {});

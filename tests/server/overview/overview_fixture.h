@@ -28,7 +28,7 @@ class OverviewTest : public testing::Test {
   void TearDown() override { cluster.get_simulator().cancel_all_tasks(); }
 
   // Adds a tenant with `reader_count` closed-loop readers at each gateway.
-  void start_tenant(const std::string& name, TenantPolicy policy, int reader_count) {
+  void start_tenant(const std::string& name, const TenantPolicy& policy, int reader_count) {
     const TenantId tenant =
         cluster.add_tenants({TenantChange::for_policy(TenantAction::kAdd, name, policy)}, {.allow_overcommit = true})
             ->front()
