@@ -78,9 +78,8 @@ class EndpointsTest(LoadedClusterTest):
 
     def test_follower_serves_the_overview_for_a_token_that_cannot_administer(self):
         directory = self.directory / "controller-0"
-        token = "a-token-for-monitoring-only"
-        (directory / "token").touch(0o600)
-        (directory / "token").write_text(token)
+        subprocess.run([PROGRAM, "secret", "generate", directory / "token"], check=True, capture_output=True)
+        token = (directory / "token").read_text().strip()
         follower, address = self.start_follower('token_file = "token"')
         url = f"http://{address}"
         wait_until(lambda: fetch_url(url + "/readyz")[0] == 200)
