@@ -54,3 +54,13 @@ Seeds 1-300 of `--part volumes` and 1-50 of all parts ran with this change. One 
 The changed timing failed `LostObjectTest.DrainEndsIfTheLostObjectsAreOlderThanAnExpansion`. It also failed for one of five other seeds with the replay, and for one without it.
 A group with lost objects lists them again every 1.25 s, and reports its substitutes as needed for one heartbeat meanwhile. A few groups with different phases covered every heartbeat.
 The pause now has a jitter, and seeds 1-10 pass. With hundreds of such groups, the verdict would have to stay valid during the pass instead.
+
+## The cost in the main job
+`node-loss.toml` on real processes and 32 quiet cores, in alternating runs. The later commit also has splits, zones and traffic classes. Its third run was cut off by a time limit.
+
+| Commit | CPU µs per request | Stripe-read p99 during repair, ms | Write p99, ms | `reservation` |
+|---|---|---|---|---|
+| 45055c95, one round | 304, 301, 291 | 13.1, 7.5, 8.0 | 23.0, 11.9, 12.9 | Held three times |
+| 93b553d4, two rounds | 312, 298 | 7.7, 7.3 | 14.7, 13.7 | 5 of 109,066 units short once, and held once |
+
+The CPU time is within the runs' spread, because only a tenth of the requests write.
