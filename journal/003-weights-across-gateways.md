@@ -48,7 +48,7 @@ request in flight.
 | Gain 2, 4 latencies | 15% | |
 | A window never shrinks below half of what is in flight, and the lag at most doubles it | 5.6% | With gain 3 this now gives 8.6%, so the gain is no longer critical. |
 
-These rows are 10 s runs, except the first. The current 30 s figures are in `docs/scheduling.md`.
+These rows are 10 s runs, except the first. The current 30 s figures are in `docs/developers/scheduling.md`.
 
 ## The queue target
 

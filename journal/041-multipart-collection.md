@@ -12,7 +12,7 @@ decides between them. Deleting a part that a manifest names loses acknowledged d
 | Abort, or the overwriting PUT, deletes the parts | Abort races with completion. Every small PUT would read the old record. A crash leaks, and a GET in progress fails. |
 | The manifest in the record's metadata | 10,000 entries are over 250 KB, and every listing would carry them. |
 | A collector with a grace period alone | Wrong once a gateway stalls for longer than the period. |
-| Immutable attempts, a marker per completion, and a collector | Chosen. docs/s3-format.md has the protocol. |
+| Immutable attempts, a marker per completion, and a collector | Chosen. docs/developers/s3-format.md has the protocol. |
 
 Copies duplicate the bytes, so that a part belongs to one object key and needs no reference count.
 

@@ -3,7 +3,7 @@
 ## Problem
 
 The models held and 2,000 campaign seeds passed. But the models have no shards, and the campaign has no slow upload, no
-large group and at most two data losses per round. So the code was read against docs/protocol.md, and each suspicion was
+large group and at most two data losses per round. So the code was read against docs/developers/protocol.md, and each suspicion was
 written as a simulator test before it was fixed. All eight were real.
 
 | Flaw | Before the fix | Fix |

@@ -2,7 +2,7 @@
 
 **Problem.** The checkers of `tierq bench` share code and assumptions with the system, use the native protocol, and have
 never seen a real power loss. `tests/independent` was written from the documentation and `tierq --help` alone.
-[docs/independent-check.md](../docs/independent-check.md) describes its load and checks. All figures here are from real
+[docs/developers/independent-check.md](../docs/developers/independent-check.md) describes its load and checks. All figures here are from real
 processes, real object sizes and ext4.
 
 ## What an S3 client is promised

@@ -1,6 +1,6 @@
 # A GET of an overwritten object can fail while nodes are slow
 
-**Problem.** [s3.md](../docs/s3.md) says that a GET continues if its version is overwritten, for `collection_delay`. In
+**Problem.** [s3.md](../docs/tenants/s3.md) says that a GET continues if its version is overwritten, for `collection_delay`. In
 the [second independent check](061-second-independent-check.md), GETs of objects with several stripes ended after a whole
 stripe, 0.1 to 0.3 s after they started, with `collection_delay = "5s"`. The gateway logged `ABORTED: the object was
 overwritten during the read`. No byte was wrong, and a retry reads the new version. All figures are from real processes.

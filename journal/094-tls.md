@@ -16,7 +16,7 @@ protect the boundaries: a relay could cut a frame after its first record, and de
 with a tenant's bytes. The plaintext therefore starts with its own length, and a test makes that cut.
 
 ## Cost
-The table is in docs/security.md. TLS adds about 1.1 ms of CPU time to a 512 KiB GET, which doubles it, and 2.1 ms to a
+The table is in docs/operators/security.md. TLS adds about 1.1 ms of CPU time to a 512 KiB GET, which doubles it, and 2.1 ms to a
 PUT. The runs at 4 KiB are noisy: the three pairs gave +82%, +36% and +10% for a GET. The layer was not profiled. It
 copies each frame more often than it must: into the plaintext, and through a BIO in each direction.
 

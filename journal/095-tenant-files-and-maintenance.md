@@ -3,7 +3,7 @@
 ## `tenant apply`
 One `tenant add` takes 42 ms (real processes, one run), so a script would need two minutes for 3,000 tenants and could stop
 halfway. The controller already took a batch as one log entry. `apply` lists the tenants, and sends those that differ in
-one batch: 0.14 s for 3,000 and 1.1 s for 30,000 (docs/cli.md). The expected bottlenecks, toml++ on 30,000 tables and
+one batch: 0.14 s for 3,000 and 1.1 s for 30,000 (docs/operators/cli.md). The expected bottlenecks, toml++ on 30,000 tables and
 etcd's JSON gateway, needed no work: a run that changes nothing takes 0.38 s, and committing adds 0.55 s to a dry run.
 
 | Question | Decision |

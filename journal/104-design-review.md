@@ -1,6 +1,6 @@
 # 104. A design review of the request paths
 
-One GET, one PUT and one repair were followed through the code. `docs/architecture.md` lists their files. Each path goes
+One GET, one PUT and one repair were followed through the code. `docs/developers/architecture.md` lists their files. Each path goes
 from the protocol through `gateway`, `protocol` and `node` to `store`. Calls go the other way only as completion callbacks
 and as the membership table's two handlers.
 

@@ -2,7 +2,7 @@
 
 **Found by** ceph/s3-tests, on real processes.
 
-**Symptom.** A POST of a form with a valid signature got 403 `AccessDenied`, "the request is not signed". docs/s3.md promises 501
+**Symptom.** A POST of a form with a valid signature got 403 `AccessDenied`, "the request is not signed". docs/tenants/s3.md promises 501
 for an unsupported feature.
 
 **Cause.** Authentication precedes routing, and looks for credentials in the header and the query. A form has them in its body.

@@ -16,7 +16,7 @@ and for one whose number the completion omits: either can count as coming first.
 still open.
 
 **Fix.** Only a part that replaces another needs an order. The first round of its pointer's write already yields the earlier pointer. If
-there is one, the part [writes the upload's key](../docs/s3-format.md#parts) before its response, or finishes a completion that it finds
+there is one, the part [writes the upload's key](../docs/developers/s3-format.md#parts) before its response, or finishes a completion that it finds
 there. A completion had kept its listing across conflicts; it now lists again if the key has changed.
 
 An attempt whose request ended before its pointer can be listed and completed too. A completion that names one first stores its number in
@@ -59,7 +59,7 @@ and three more planted bugs. `KnownIssueUploadPart.IsNotListed*` shows what rema
 **Cause.** Each repeat wrote the upload's key, so a completion needed a whole listing without one, and gave up after 64 conflicts. The
 first measurement, six completions in 0.14 to 3.3 s beside 24 such clients, had a short listing and no limit, and was misread as a mere delay.
 
-**Fix.** The watched part numbers became [watched parts](../docs/s3-format.md#parts), with their digests. After its first conflict a
+**Fix.** The watched part numbers became [watched parts](../docs/developers/s3-format.md#parts), with their digests. After its first conflict a
 completion adds all of its parts to them, directly after it has read the key, and then lists again. While there are watched parts, every
 completion must be among them before it lists. So a part that they omit, or have with the same content, contradicts no completion, and does
 not write the key. Any other part writes it as before, and the next listing refuses the completion.

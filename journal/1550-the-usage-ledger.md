@@ -18,7 +18,7 @@ Only the last one was built. The others were judged on paper.
 | Gateways report their changes | Every crash loses some, and no measurement corrects that during an outage. |
 | **One node measures, and all nodes store the result** | Chosen. Every available group has a copy, and nodes of 0.6.0 already answer the measurement. |
 
-[The manual](../docs/control-plane.md#storage-quotas) has the rules. Each has its own evidence:
+[The manual](../docs/developers/control-plane.md#storage-quotas) has the rules. Each has its own evidence:
 
 | Without | Result |
 |---|---|

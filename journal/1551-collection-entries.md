@@ -14,7 +14,7 @@ Only the last one was built.
 | Count manifests and pointers instead of parts | Deletes become atomic, but every completion counts twice until its pointers are gone. Near a quota, uploads are more common than deletes. |
 | Nodes note each replaced manifest, as they do for pieces | They would have to decode S3 values, and it covers neither aborts nor repeated parts. |
 | Entries that gateways find by listing | A listing asks every node, for each of 3,000 tenants. |
-| **An entry for each upload, which nodes subtract and offer to gateways** | Chosen. [The manual](../docs/s3-format.md#collection) has the steps. |
+| **An entry for each upload, which nodes subtract and offer to gateways** | Chosen. [The manual](../docs/developers/s3-format.md#collection) has the steps. |
 
 ## Results
 

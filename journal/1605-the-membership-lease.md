@@ -42,7 +42,7 @@ Equal counters show that the two overlap, whichever id is higher, so that write 
 situation from the partition. Their writes still run without controllers. The controllers now return for the read only, after the two further losses, so that no repair can have added a shard.
 
 ## What remains
-docs/failures.md lists the assumptions. A node that starts on its own volume does not wait, or every restart of a cluster would take 5.5 s longer.
+docs/developers/failures.md lists the assumptions. A node that starts on its own volume does not wait, or every restart of a cluster would take 5.5 s longer.
 
 Nor does an empty disk at the same address, although a container platform can give it the host name of a process that is only cut off. A stale read then needs five such declarations within 5 s of the partition.
 I built that wait, in the commit "Let an empty disk at the same address wait out the lease", and reverted it: with all nine disks replaced at once, a write in progress failed at its commit

@@ -59,7 +59,7 @@ They were found by reading the code behind the manual's promises.
 | `node adopt` counted members that had stopped or had no records, and erased a group's last records. | It counts those that are up and have caught up. |
 
 ## A copy that never ran `recover`
-[failures.md](../docs/failures.md#copies-of-the-cluster) has the proof that an error is the only right answer, and `IdleOriginalTest` shows that tierq gives it.
+[failures.md](../docs/developers/failures.md#copies-of-the-cluster) has the proof that an error is the only right answer, and `IdleOriginalTest` shows that tierq gives it.
 We expected a recovery with one volume of the copy to mix the histories. It serves nothing, and a second recovery with `--incarnation` and four adoptions undoes it.
 
 ## Witnesses stay

@@ -12,7 +12,7 @@ One cell took the writes, all its nodes and all gateways stopped, and the other 
 | The leader reads the ledger as a gateway does, and saves it under its own key while groups are frozen (chosen) | The gateway's code became `LedgerReader`, which both use. Without an outage, etcd gets no write. |
 
 A leader that is cut off from the nodes gets the ledger from the gateways. They send it only when the leader's copy is over 2 s old, or each of 1,200 threads would send it each second.
-[The manual](../docs/control-plane.md#storage-quotas) proves that the remaining case has no solution. The campaign's seeds with several cells now end with such a change of cells.
+[The manual](../docs/developers/control-plane.md#storage-quotas) proves that the remaining case has no solution. The campaign's seeds with several cells now end with such a change of cells.
 `spec/usage_ledger.pml` takes the ledger's durability as given, so it does not cover this.
 
 ## Seed 21083

@@ -3,7 +3,7 @@
 ## The problem
 A node's twelve disks were key prefixes of one RocksDB and one value log. No disk could fail alone, the loss of the index lost every shard, and on devices of
 8 ms a PUT of 4 KiB made 31 device I/Os for a price of 4. [Entry 1500](1500-storage-format-4.md) designed the replacement. This entry says what was built, and where it differs.
-[storage-format.md](../docs/storage-format.md#order-of-writes) has the argument for power losses.
+[storage-format.md](../docs/developers/storage-format.md#order-of-writes) has the argument for power losses.
 
 ## Decisions
 

@@ -12,7 +12,7 @@ Only the last was built.
 | Keep the node up, and move its slots as for a node that is cut off | Every outage still makes two epochs, and gateways keep sending it shards. |
 | Stop its process after five outages | It needs an operator to return, also when a second fault makes it valuable. |
 | Count restarts too | A registration changes the group epochs whether or not the node is up, so that saves little. An operator's restart after a fix would wait. |
-| Hold it down while it is the only fault (chosen) | See docs/control-plane.md, "Nodes". |
+| Hold it down while it is the only fault (chosen) | See docs/developers/control-plane.md, "Nodes". |
 
 Three rules keep the hold from costing availability or a needless repair:
 

@@ -44,7 +44,7 @@ Two more mistakes on the way. The first replay after a power loss only finds tha
 And the gateway's pipeline is created inside a map listener, so adding its own listener invalidated the loop over them.
 
 ## What remains
-[failures.md](../docs/failures.md#rolled-back-volumes) has the arguments for the cases that remain: a gateway that has stopped or is silent too, a member that the writer did not wait for, and a write of 0.6.0.
+[failures.md](../docs/developers/failures.md#rolled-back-volumes) has the arguments for the cases that remain: a gateway that has stopped or is silent too, a member that the writer did not wait for, and a write of 0.6.0.
 
 ## The campaign
 Seeds 1-300 of `--part volumes` and 1-50 of all parts ran with this change. One failed: in seed 4 of `--part quotas`, a write met its deadline about 1 s after a restarted group had begun to vote, before the usage ledger counted that group.

@@ -13,7 +13,7 @@ Only the last was built.
 | The sequencer's grants name a class | Chosen. The tenant's account, the claims and the disks are unchanged. |
 
 Order alone is not enough. At 200 units/s, one release of 15 units moves the tenant's next turn by 75 ms. So a class that is behind is
-released early, and the tenant repays it. [scheduling.md](../docs/scheduling.md#traffic-classes) has the rules.
+released early, and the tenant repays it. [scheduling.md](../docs/developers/scheduling.md#traffic-classes) has the rules.
 
 ## What went wrong
 The figures are the p99 of 120 small reads per second beside a saturating class of the same tenant, in the simulator with modeled disks, one seed.

@@ -9,7 +9,7 @@ All results are from the simulator.
 |---|---|---|
 | No controller leads, or only a follower reaches the cell | Every controller keeps the ledger, and saves it by a conditional write. A follower also exchanges it with the leader. | `CountsACellThatTookWritesWithoutALeader`, `CountsACellThatOnlyAFollowerCouldReach` |
 | The ledger exceeds a transaction | Chunks under a key of their version, written before the main key. One range read returns a consistent set. | `StoredLedgerTest`, with 2.4 MB |
-| No controller is reachable | None. [The manual](../docs/failures.md#quotas-across-outages) has the proof. | `UnreportedCellQuotaTest` runs both of its runs. |
+| No controller is reachable | None. [The manual](../docs/developers/failures.md#quotas-across-outages) has the proof. | `UnreportedCellQuotaTest` runs both of its runs. |
 
 The earlier expected failure was named after the first trigger, but killed all controllers, and so showed the third.
 Followers now poll a node twice a second while a tenant has a quota. During an outage each controller reads the key every 2 s, since another may have written it.

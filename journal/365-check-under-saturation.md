@@ -45,7 +45,7 @@ and 22 s of 5 to 8 ms of delay with 1% loss. Their tunnelled network kept the ga
 
 ## Findings that remain
 
-1. If five of 12 nodes are declared empty, groups that had all five stay unavailable, contrary to `docs/failures.md`. Two
+1. If five of 12 nodes are declared empty, groups that had all five stay unavailable, contrary to `docs/developers/failures.md`. Two
    returning volumes did not help, and a third made every group whole. It needs no load, and 884f911 does it too.
 2. With gold at 72% of the capacity, silver lacks 4% to 6% of the capacity while earlier classes, mostly bronze, get 5% to 6%.
    The bound is 3%. A silver tenant whose limit equals its reservation keeps more than its tier.

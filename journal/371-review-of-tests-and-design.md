@@ -15,7 +15,7 @@
 ## Design
 
 Changed: `base` included `control`, and `scheduling` included `storage`; now no include goes against the order in
-`docs/architecture.md`, and no two directories include each other. `StripeWriter` lost its code for several stripes.
+`docs/developers/architecture.md`, and no two directories include each other. `StripeWriter` lost its code for several stripes.
 The scheduler has no private jargon left.
 
 Still open:

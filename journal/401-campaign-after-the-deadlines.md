@@ -27,7 +27,7 @@ seeds are too few to judge a change by.
 
 ## What is known of the failures
 
-`docs/scheduling.md` lists the causes that were traced, all on other seeds. Of these 1,000 I read only the one that breaks `limit`. In
+`docs/developers/scheduling.md` lists the causes that were traced, all on other seeds. Of these 1,000 I read only the one that breaks `limit`. In
 seed 30451 a limit is lowered to an eighth, 0.76 s into the window, and the tenant completes 2.7% more than the two limits in
 proportion allow. That is the case which [420](420-limit-through-changes-and-stalls.md) leaves open.
 

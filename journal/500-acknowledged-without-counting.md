@@ -18,7 +18,7 @@ were left to repair, which starts after `out_timeout`. A member ignored a record
 
 ## Fix
 `RedundancyCheck` runs before the commit of every write of data, and again as the last step before its reply, also that
-of a repeated completion; docs/protocol.md has its steps. `LossDetector`
+of a repeated completion; docs/developers/protocol.md has its steps. `LossDetector`
 asks the nodes themselves, with the new message `ProbeDisks`, and `StripeRestorer` writes only the missing shards. Members
 and readers merge the locations of one version, and a commit's votes lapse with new locations or after 250 ms. The writer of
 a head also restores it every 5 s, because four losses during one upload, each of them repaired, destroyed it.

@@ -11,7 +11,7 @@ parts, and their quota, for a day. That day was a constant, although `write_time
 any time later, and closed the upload in a further step.
 
 **Fix.** The completion is a conditional write of the upload's key, which names the record that the manifest replaces. Every
-attempt commits on that base, and any gateway can finish it. [s3-format.md](../docs/s3-format.md#completion) has the steps.
+attempt commits on that base, and any gateway can finish it. [s3-format.md](../docs/developers/s3-format.md#completion) has the steps.
 The upload is closed only when no manifest can apply, so the collector needs neither a marker nor a time limit. Old markers
 now also wait for `tombstone_epoch`.
 

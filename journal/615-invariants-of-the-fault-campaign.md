@@ -7,7 +7,7 @@ Its writes had three stripes at most. Its clients never retried and did not use 
 unanswered write apply at any later time.
 
 **Change.** The existing rounds keep their faults, limits and seeds. `DurabilityChecker` now watches them, and a second
-simulation per seed adds the missing faults. docs/failures.md lists the three invariants.
+simulation per seed adds the missing faults. docs/developers/failures.md lists the three invariants.
 
 - The checker reads the simulated disks and tries every pair of nodes. It takes neither a count nor a location on trust
   from the product, and sends no message in the existing rounds. It is off while the operator unmounts volumes or restores etcd.

@@ -9,6 +9,6 @@ window as completed when it began to wait, so the sequencer counted it toward th
 It is now refunded like any other failure, within the same bound on refunds.
 
 The write still fails, because releases do not consult the quota. That case remains among the known failures of
-[scheduling.md](../docs/scheduling.md).
+[scheduling.md](../docs/developers/scheduling.md).
 
 Test: `AdmissionQueueTest.AReplyThatTheLimitFailsIsRefunded`.

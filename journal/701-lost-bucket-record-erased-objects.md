@@ -8,7 +8,7 @@ deleted its own version, which had replaced an acknowledged one.
 
 **Cause.** All took a missing bucket, or one with another creation time, for proof of a deletion.
 
-**Fix.** Each needs [evidence](../docs/s3-format.md#buckets): the tombstone, a bucket's record that follows it, or a new `d` key that DeleteBucket
+**Fix.** Each needs [evidence](../docs/developers/s3-format.md#buckets): the tombstone, a bucket's record that follows it, or a new `d` key that DeleteBucket
 writes after the deletion. Without it, the objects and uploads belong to the next bucket of the name. The `d` key also
 tells the collector where to look, so an orphan no longer keeps its space until the name is used again.
 

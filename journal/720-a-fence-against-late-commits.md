@@ -15,7 +15,7 @@ PUT's value. There were three ways:
 **Cause.** A conditional write ranks directly after its base, and so below the PUT. Only its own record kept the PUT out, which
 was too late, and write-backs passed unchecked. Each earlier fix had closed one order of messages.
 
-**Fix.** The lookup in each ballot is a fence ([the rules](../docs/protocol.md#interrupted-writes)). A write is proposed only once 7 members have promised
+**Fix.** The lookup in each ballot is a fence ([the rules](../docs/developers/protocol.md#interrupted-writes)). A write is proposed only once 7 members have promised
 to refuse older plain writes and have none. Ballots are durable and totally ordered, so no later fence is below one that a dead writer has seen.
 
 | Option | Why it lost |

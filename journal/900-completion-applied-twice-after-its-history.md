@@ -8,7 +8,7 @@ The repeated completion then got 200, and the key had the upload's object again.
 
 **Cause.** Whether a manifest had applied was inferred from a history that holds 32 writes and expires, and from the members' memory.
 
-**Fix.** Only the upload's key decides. Whoever is about to show a manifest [closes its upload first](../docs/s3-format.md#completion). So an upload
+**Fix.** Only the upload's key decides. Whoever is about to show a manifest [closes its upload first](../docs/developers/s3-format.md#completion). So an upload
 that is still open was never seen completed, and can safely be completed or aborted. The question to the members, the search of the history
 and the close by the replacing writer are gone.
 

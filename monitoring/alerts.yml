@@ -1,4 +1,4 @@
-# Alerts for one tierq cluster. The label `promise` names the promise at risk, and docs/monitoring.md has a runbook
+# Alerts for one tierq cluster. The label `promise` names the promise at risk, and docs/operators/monitoring.md has a runbook
 # entry under each alert's name. Scrape every 30 s or more often, with job names that start with "tierq".
 groups:
   - name: tierq

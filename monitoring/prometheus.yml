@@ -1,4 +1,4 @@
-# For the cluster of docs/deployment.md and the example config files. Put alerts.yml and the two files that are named
+# For the cluster of docs/operators/deployment.md and the example config files. Put alerts.yml and the two files that are named
 # below into this file's directory.
 global:
   scrape_interval: 15s

@@ -1,4 +1,4 @@
-// The check before an acknowledgement in docs/protocol.md, for a write of two stripes: every loss that precedes the
+// The check before an acknowledgement in docs/developers/protocol.md, for a write of two stripes: every loss that precedes the
 // last probe has been made up for, and a quorum's record names every shard that was counted.
 //
 // A stripe needs two of four nodes. Nodes fail or restart empty at any step, also in the middle of a count. The

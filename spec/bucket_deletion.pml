@@ -1,4 +1,4 @@
-// The `d` key of docs/s3-format.md, with three DeleteBucket requests, a write that cancels one, a CreateBucket and the collector:
+// The `d` key of docs/developers/s3-format.md, with three DeleteBucket requests, a write that cancels one, a CreateBucket and the collector:
 // while the name is unused, the key names the bucket that was deleted last. A process may stop at any step, and may be
 // arbitrarily late. A plain write ranks by its start, and a conditional delete directly after the record that it has read.
 //

@@ -1,4 +1,4 @@
-// The rules by which a merge decides that it has enough sources (docs/protocol.md, "Catching up"), for the product's
+// The rules by which a merge decides that it has enough sources (docs/developers/protocol.md, "Catching up"), for the product's
 // 9 members and 2 rollbacks. register.pml covers the interleavings with smaller groups and only the first rule. This
 // model has none: it enumerates what each member holds, what happened to it, and whether it answered.
 // rollback.pml covers more than 2 rollbacks.

@@ -1,4 +1,4 @@
-// A restarted member catches up from another member's log of changed keys (docs/protocol.md, "Catching up").
+// A restarted member catches up from another member's log of changed keys (docs/developers/protocol.md, "Catching up").
 // The log only names keys. Each key is merged from all sources, and equal digests end the merge.
 // catch_up.pml covers how many sources a merge needs. Here three answer, of which one may be rolled back.
 //

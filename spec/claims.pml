@@ -1,4 +1,4 @@
-// Version claims (docs/protocol.md): a write ranks above every write whose commit began before its own lookup did, even if
+// Version claims (docs/developers/protocol.md): a write ranks above every write whose commit began before its own lookup did, even if
 // it sees no member with that write's record. One key and one group epoch; a version is its counter and its writer.
 //
 // check: -DMEMBERS=3 -DWRITERS=3

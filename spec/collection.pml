@@ -1,4 +1,4 @@
-// The collection of tombstones in docs/protocol.md, for one key: a deleted key is never revived, and a live one is never
+// The collection of tombstones in docs/developers/protocol.md, for one key: a deleted key is never revived, and a live one is never
 // dropped. register.pml covers syncs and clients, so a commit is one step here and a read is an invariant.
 //
 // A put and a delete start in epoch 0. The controller seals that epoch (min_write_epoch), waits for every member's

@@ -1,4 +1,4 @@
-// The completion of one multipart upload in docs/s3-format.md, by up to two requests, beside an abort, a reader and other
+// The completion of one multipart upload in docs/developers/s3-format.md, by up to two requests, beside an abort, a reader and other
 // writes of the object's key. The object is *visible* once a reader has returned it or a completion has succeeded. No manifest
 // applies after that, after the upload is closed, or on another base than the stored one. The object is never visible if the
 // abort succeeds. A request that finds an unfinished completion closes the upload only if the manifest has applied, or to abort it.

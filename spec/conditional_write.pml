@@ -1,4 +1,4 @@
-// Conditional writes beside plain ones (docs/protocol.md, "Conditional writes"). The key, the promise and the proposal
+// Conditional writes beside plain ones (docs/developers/protocol.md, "Conditional writes"). The key, the promise and the proposal
 // are each an atomic register that keeps its highest record, which register.pml shows for a group. A process may stall
 // anywhere, so it also stands for a crashed gateway whose last message arrives late. With REPLACE, every record is
 // outdated and may have lost its shards, so a ballot that has set its fence may replace a pending proposal.

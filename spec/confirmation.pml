@@ -1,5 +1,5 @@
 // A write's two rounds, the loss of power at any moment, the rollback of any number of volumes to their state before the
-// write, and the gateway's replay (docs/protocol.md, "Write" and "Rolled-back volumes"). Members are interchangeable, so
+// write, and the gateway's replay (docs/developers/protocol.md, "Write" and "Rolled-back volumes"). Members are interchangeable, so
 // the model counts them by state. The record is outdated when they start again, which is the worst case.
 //
 // check: -DMEMBERS=9

@@ -1,4 +1,4 @@
-// The fallback of docs/scheduling.md for one tenant that is backlogged at every gateway: once the links have been
+// The fallback of docs/developers/scheduling.md for one tenant that is backlogged at every gateway: once the links have been
 // stable for a lease, the rates in use sum to at most the tenant's, and every gateway is served.
 //
 // Time passes in ticks. In each, every gateway reports to the sequencer that its link reaches, if any, and either

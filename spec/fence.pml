@@ -1,4 +1,4 @@
-// Fences (docs/protocol.md, "Interrupted writes"): a plain write never replaces an acknowledged conditional write that
+// Fences (docs/developers/protocol.md, "Interrupted writes"): a plain write never replaces an acknowledged conditional write that
 // started after the plain write's last message was sent, however late any message arrives.
 //
 // The plain write has the highest rank and the lowest version. It can take effect once more than FEW members hold it.

@@ -1,4 +1,4 @@
-// When the controller may call one acknowledged stripe healthy (docs/protocol.md, "Health"). Members miss its commit and
+// When the controller may call one acknowledged stripe healthy (docs/developers/protocol.md, "Health"). Members miss its commit and
 // never get a notice, and nodes lose their disks. In a healthy state the stripe must have its SLOTS - 1 shards.
 //
 // A member merges after a change of another member. After a change of any other node it merges only if the voter, a member

@@ -1,4 +1,4 @@
-// Incarnations (docs/control-plane.md, "Rollback and recovery"). recovery.pml models how one recovery selects a copy.
+// Incarnations (docs/developers/control-plane.md, "Rollback and recovery"). recovery.pml models how one recovery selects a copy.
 // This model has two recoveries, which may overlap or fail at any step, two copies of etcd that replace each other at any
 // time, and the etcd of a recovered copy of the cluster.
 //

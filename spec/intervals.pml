@@ -1,4 +1,4 @@
-// The capacities of the limit claims (docs/scheduling.md): no interval holds more than the limit for two further steps
+// The capacities of the limit claims (docs/developers/scheduling.md): no interval holds more than the limit for two further steps
 // and the burst allowance, so a limit can be lowered at any time. That and the bound on a window also hold after the
 // members have lost claims. spec/share.pml shows for one interval that the gateways together keep its capacity, so they
 // are one process here. The limit is one completion per tick.

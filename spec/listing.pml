@@ -1,4 +1,4 @@
-// The key index in docs/protocol.md, for one key that members 0 to 2 hold and a delete that may stop at any member: a
+// The key index in docs/developers/protocol.md, for one key that members 0 to 2 hold and a delete that may stop at any member: a
 // key that a listing omits is never read again. Three of five members are a quorum.
 //
 // check: -DPLAIN

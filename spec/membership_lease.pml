@@ -1,4 +1,4 @@
-// The membership lease in docs/protocol.md: no read that starts after a salvage is answered in the old group epoch.
+// The membership lease in docs/developers/protocol.md: no read that starts after a salvage is answered in the old group epoch.
 //
 // The group has five members. A read needs three with leases or any four, and a salvage two survivors. The other three
 // run on, but can be cut off at any time. They share one lease, which stands for the latest of theirs. Messages are

@@ -1,4 +1,4 @@
-// Missing volumes, a rollback of the controllers' state, and its recovery (docs/control-plane.md, "Rollback and
+// Missing volumes, a rollback of the controllers' state, and its recovery (docs/developers/control-plane.md, "Rollback and
 // recovery"). One group has 3 members and quorums of 2, in place of 9 and 5. A map is its history: the set of the changes
 // that led to it. Its epoch is the size of that set, so two histories can have the same epoch.
 // The group acts under at most one of two diverged maps, which lets a recovery choose for each group on its own.

@@ -1,4 +1,4 @@
-// The write, read, catch-up and reconfiguration protocol of docs/protocol.md, for one key.
+// The write, read, catch-up and reconfiguration protocol of docs/developers/protocol.md, for one key.
 //
 // The product has 9 members, a read quorum of 5, a commit quorum of 7 and tolerates 2 rollbacks. That is
 // (4f+1, 2f+1, 3f+1, f) with f = 2, and MEMBERS=5 is the same family with f = 1. MEMBERS=3 keeps both relations (a

@@ -1,5 +1,5 @@
 // Where the shards of one acknowledged stripe are while slots move, nodes fill up and an operator removes nodes
-// (docs/protocol.md, "Full nodes and removal"). No node fails, so the stripe must keep its SLOTS - 1 distinct shards on
+// (docs/developers/protocol.md, "Full nodes and removal"). No node fails, so the stripe must keep its SLOTS - 1 distinct shards on
 // distinct nodes, where readers look for them. Reports are current here; the fault campaign covers their delay.
 //
 // check: -DMAX_MOVES=3

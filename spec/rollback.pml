@@ -1,4 +1,4 @@
-// What a merge does with one record after any number of a group's 9 volumes were rolled back (docs/protocol.md,
+// What a merge does with one record after any number of a group's 9 volumes were rolled back (docs/developers/protocol.md,
 // "Rolled-back volumes"). The model enumerates the record's history, what each member has now, and who answers.
 //
 // check: -DMEMBERS=9

@@ -1,4 +1,4 @@
-// The limit share claims of docs/scheduling.md: the claims in effect never sum to more than the tenant's limit share.
+// The limit share claims of docs/developers/scheduling.md: the claims in effect never sum to more than the tenant's limit share.
 //
 // Each gateway claims one unit of a limit share of GATEWAYS - 1 units, from three arbiters. Any message may be lost or take
 // any time, and a gateway may stop at any step. The first RELEASING gateways may withdraw their claim and write it again.

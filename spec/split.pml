@@ -1,4 +1,4 @@
-// The split of a group (docs/protocol.md, "Splitting groups"). The group has two keys, and the split gives key 1 to a
+// The split of a group (docs/developers/protocol.md, "Splitting groups"). The group has two keys, and the split gives key 1 to a
 // new group on the same members. Three members stand for nine, with quorums of two. Nodes get the new map at any
 // time, and a gateway may have either. Members restart with their disks, and the last one may be joining from the start.
 //

@@ -1,4 +1,4 @@
-// The collection of tail stripes in docs/protocol.md, for one write of two tail stripes and one later delete: a head that a lookup
+// The collection of tail stripes in docs/developers/protocol.md, for one write of two tail stripes and one later delete: a head that a lookup
 // returns has all its tail stripes, and once nothing is left to do, no other tail stripe exists.
 //
 // A tail stripe is a register, so its commit is one step. The head has three members, of which two are a quorum. The writer

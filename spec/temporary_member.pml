@@ -1,4 +1,4 @@
-// One group through the outage of a zone (docs/protocol.md, "Temporary members"), with the product's quorums. Nodes 0
+// One group through the outage of a zone (docs/developers/protocol.md, "Temporary members"), with the product's quorums. Nodes 0
 // to 8 are its members, and the zone of a node is its number modulo 3. Zone 0 stops, and its nodes return one by one or
 // are given up. Any voter may crash meanwhile. One object is older than the outage, and one is written at any time.
 // register.pml covers the replacement of a member itself, which a temporary one does not change.

@@ -1,4 +1,4 @@
-// The quorums of the tenant table (docs/control-plane.md, "Tenants"). Leader 1 starts from a snapshot of leader 0's etcd,
+// The quorums of the tenant table (docs/developers/control-plane.md, "Tenants"). Leader 1 starts from a snapshot of leader 0's etcd,
 // and leader 0 may go on. Two groups of 3 members each, with majorities of 2, share no node. As in recovery.pml, a table
 // is the set of the changes that led to it.
 //

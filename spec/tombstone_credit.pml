@@ -1,4 +1,4 @@
-// The credit of docs/s3-format.md, for an upload with one part of one byte. Any request may close the upload, with or without a
+// The credit of docs/developers/s3-format.md, for an upload with one part of one byte. Any request may close the upload, with or without a
 // credit, and a client may replace the tombstone. Collectors may stop at any step. The part is never subtracted twice, nor after its deletion.
 // collection_entry.pml covers the races among the writers of the entry, so they are atomic here.
 //

@@ -1,4 +1,4 @@
-// The usage ledger of docs/control-plane.md, for one tenant and three groups. A write stores one byte. Groups fail and return at
+// The usage ledger of docs/developers/control-plane.md, for one tenant and three groups. A write stores one byte. Groups fail and return at
 // any time, and lose their change logs when they do. The ledger is durable, so a change of its keeper is no event here.
 //
 // After each measurement, the total differs from the stored bytes only by the *unmeasured* bytes of the frozen entries: what their

@@ -23,7 +23,7 @@ Target make_target(std::string_view name) {
                                                               {"units", make_units_target},
                                                               {"scenario_file", make_scenario_file_target},
                                                               {"tenant_file", make_tenant_file_target}};
-  check_invariant(factories.contains(name), "expected --target=NAME with a name from docs/security.md");
+  check_invariant(factories.contains(name), "expected --target=NAME with a name from docs/operators/security.md");
   return factories.at(name)();
 }
 

@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Records what S3 clients see while processes fail, and checks the record against the promises.
 
-Exits with 0 if every required promise held, and 1 if one is broken or was not exercised. See docs/independent-check.md.
+Exits with 0 if every required promise held, and 1 if one is broken or was not exercised.
+See docs/developers/independent-check.md.
 """
 
 import argparse

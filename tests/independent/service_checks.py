@@ -75,7 +75,7 @@ def check_progress_with_two_down(record):
 
 
 def is_overtaken_conditional_put(record, request):
-    """docs/s3.md: the outcome is unknown if a plain write replaced the key during a conditional one."""
+    """docs/tenants/s3.md: the outcome is unknown if a plain write replaced the key during a conditional one."""
     return (
         request.is_conditional
         and "the key changed again before the conditional write learned its outcome" in request.detail

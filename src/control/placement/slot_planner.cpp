@@ -10,7 +10,7 @@
 namespace tierq {
 namespace {
 
-// The limits of docs/protocol.md, "Catching up".
+// The limits of docs/developers/protocol.md, "Catching up".
 constexpr std::size_t kMinSyncedCount = 5;
 constexpr std::size_t kMaxJoiningCount = 2;
 

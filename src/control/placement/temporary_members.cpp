@@ -1,5 +1,5 @@
-// The part of `SlotPlanner` that keeps groups writable while more than two members are down. See docs/protocol.md,
-// "Temporary members", and spec/temporary_member.pml.
+// The part of `SlotPlanner` that keeps groups writable while more than two members are down. See
+// docs/developers/protocol.md, "Temporary members", and spec/temporary_member.pml.
 
 #include "control/placement/slot_planner.h"
 

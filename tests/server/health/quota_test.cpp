@@ -954,8 +954,8 @@ TEST_F(KnownIssueTwoCellQuota, CountsACellThatTookWritesWithoutAController) {
   EXPECT_NONFATAL_FAILURE(expect_refusal(status), "OK");
 }
 
-// The two runs of the proof in docs/failures.md. In both, the remaining cell must accept writes, and it then counts
-// the other cell's bytes as soon as that returns.
+// The two runs of the proof in docs/developers/failures.md. In both, the remaining cell must accept writes, and it then
+// counts the other cell's bytes as soon as that returns.
 class UnreportedCellQuotaTest : public TwoCellQuotaTest, public testing::WithParamInterface<int> {};
 INSTANTIATE_TEST_SUITE_P(ObjectCounts, UnreportedCellQuotaTest, testing::Values(0, 100));
 

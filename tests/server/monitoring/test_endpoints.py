@@ -57,7 +57,7 @@ class EndpointsTest(LoadedClusterTest):
     def test_alerts_use_exported_metrics_and_are_tested_and_documented(self):
         rules = (SOURCE_DIRECTORY / "monitoring/alerts.yml").read_text()
         tests = (SOURCE_DIRECTORY / "tests/server/monitoring/alerts_test.yml").read_text()
-        manual = (SOURCE_DIRECTORY / "docs/monitoring.md").read_text()
+        manual = (SOURCE_DIRECTORY / "docs/operators/monitoring.md").read_text()
         exported = set(re.findall(r"^# TYPE (\w+)", "".join(self.fetch_all_metrics()), re.MULTILINE))
         self.assertEqual(set(re.findall(r"(?<!:)tierq_\w+", rules)) - exported, set())
         self.assertEqual({name for name in exported if name.removeprefix("tierq_") not in manual}, set())

@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::uint32_t kKeyCount = 30;
 constexpr std::size_t kMaxCutOffCount = 6;  // Every group keeps three survivors.
-constexpr std::size_t kMaxFrozenCount = 4;  // The fault model in docs/failures.md.
+constexpr std::size_t kMaxFrozenCount = 4;  // The fault model in docs/developers/failures.md.
 constexpr Duration kReadInterval = 250ms;
 constexpr Duration kConvergenceTimeout = 120s;
 

@@ -161,7 +161,7 @@ class RollbackRun {
     }
   }
 
-  // The last row of the fault model in docs/failures.md.
+  // The last row of the fault model in docs/developers/failures.md.
   [[nodiscard]] bool may_read_old_values() const {
     const auto is_undetectable = [](SnapshotAge age) { return age != SnapshotAge::kCollected; };
     return !case_.is_detected && case_.rolled_back_count >= kCommitQuorum &&
