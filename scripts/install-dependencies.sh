@@ -78,6 +78,7 @@ lint_packages=(
   clang-tidy-19
   flake8
   mypy
+  python3-markdown-it
   shellcheck
 )
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks formatting, clang-tidy, shellcheck, flake8 and mypy. Requires a configured build directory.
+# Checks formatting, clang-tidy, shellcheck, flake8, mypy and Markdown links. Requires a configured build directory.
 # Usage: scripts/lint.sh [JOB_COUNT]
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -15,6 +15,7 @@ find_files -name '*.h' -o -name '*.cpp' | xargs -0 clang-format-19 --dry-run --W
 find_files -name '*.sh' -o -path ./.ci/run -o -path './packaging/debian/*' | xargs -0 shellcheck || status=1
 find_files -name '*.py' | xargs -0 flake8 || status=1
 find_files -name '*.py' ! -path './tests/*' | xargs -0 mypy --strict --cache-dir build/mypy || status=1
+find_files -name '*.md' | xargs -0 scripts/check-links.py || status=1
 run-clang-tidy-19 -quiet -p build -j "$job_count" >build/clang-tidy.log 2>&1 || {
   grep -Ev '^(\[ *[0-9]+/[0-9]+\]|[0-9]+ warnings? generated|$)' build/clang-tidy.log >&2
   status=1
