@@ -1,0 +1,28 @@
+# The layout of the manual
+
+**Problem.** Known issues were 2,550 of the README's 3,110 words. The 23 pages were in one directory, whoever their reader was. There was no glossary and no
+diagram, and many pages gave rules without the problem that they solve. "Window" meant both the 10 s of a promise and the cost in flight, on one page.
+
+## Decisions
+
+| Question | Options | Chosen |
+|---|---|---|
+| Directories | By kind of text (tutorial, reference, design), or by reader | By reader. A tenant needs two pages, and should not have to find them among 23. |
+| Link check | `lychee` is not in Debian 12, from which the lint installs everything else. Debian's `mkdocs` 1.4 needs a site configuration. | A script of 50 lines over Debian's CommonMark parser. It takes 3 s, and found no broken link after the move. |
+| Diagrams | Images, or Mermaid | Mermaid, which a diff can show. |
+| Paths in C++ headers | With the move, or later | Later, in one commit. Two of those headers are in 410 translation units. |
+
+## What left the manual
+
+- The results of the independent check at baf950d. [497](497-check-of-0.5.0.md) has them.
+- Tuning constants that no rule's reason depends on, such as poll intervals and cache sizes. The code has each beside its comment.
+- One figure that no other entry has. All gateways together send a sequencer one report per 40 µs, and a thread may run four reports ahead of its part. With 1,200 gateway threads the
+  stripe-read p99 was 4.2 ms, against 3.2 ms with 8 (simulator, 12 nodes at 60% load, `tests/scheduling/scenarios/reservations/gateway-threads.toml`).
+
+## False statements
+
+| It said | In fact |
+|---|---|
+| "No request waits for a controller" | Without a leader, a group with five or six members serves no read, because the membership leases end. |
+| "`tests/` mirrors `src/`" | Only at the top level. There is no `tests/server/gateway`. |
+| "Both [runtimes] model the disks" | A disk can be a device in both. |
