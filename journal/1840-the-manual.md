@@ -1,6 +1,6 @@
 # The layout of the manual
 
-**Problem.** Known issues were 2,550 of the README's 3,110 words. The 23 pages were in one directory, whoever their reader was. There was no glossary and no
+**Problem.** Known issues were 2,480 of the README's 3,110 words. The 23 pages were in one directory, whoever their reader was. There was no glossary and no
 diagram, and many pages gave rules without the problem that they solve. "Window" meant both the 10 s of a promise and the cost in flight, on one page.
 
 ## Decisions
