@@ -31,5 +31,13 @@ Two hazards were found by reading, and have tests:
 - The first listing of the configurations had a random delay. That shifted the sweeps in `ExpiresAbandonedUploads`, which then failed, so the delay was removed. The cause is not traced:
   an upload's age may lose up to a sweep interval whenever another gateway takes over its writes.
 
-## State
-**None of this is in the tree.** Commit 2744ee65 has it, and is an ancestor through an `ours` merge. It predates traffic classes, and conflicts with them in the S3 service.
+## Review before the release
+The first version, 2744ee65, predated traffic classes. Reading it again for the port found five faults, each of which now has a test:
+
+| Fault | Fix |
+|---|---|
+| A gateway kept a bucket's public ACL for 250 ms, also after the bucket's deletion. The private bucket that took its name was readable for that time. | The check before the response also compares the bucket's creation time. |
+| A gateway that had not yet heard of the finalization answered `--acl private` with success, and deleted nothing. | It always writes the tombstone, which 0.6.0 accepts. |
+| A form sent to `/acme:acme:secret` was checked against the bucket `acme:secret`, and stored in `secret`. That passed a policy with `starts-with`. | A form's bucket may have no colon. |
+| A signed request with `Origin` caused a free lookup before its admission, without a bound. | 64 lookups per tenant and lease. |
+| Sixteen unsigned requests for invented names in each 250 ms blocked all of a tenant's preflights and public reads. | Buckets that allowed access within the last minute have their own bound. |

@@ -652,5 +652,5 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1700](1700-realistic-seeds-again.md) The realistic campaign again, and writes released too late
 - [1701](1701-ceph-and-minio-on-devices.md) Ceph and MinIO on the same devices
 - [1720](1720-three-holes-in-the-lease-and-the-secrets.md) Frozen members, replaced processes and chosen secrets (not in the tree)
-- [1781](1781-tags-expiry-and-browsers.md) Tags, browsers and expiry (not in the tree)
+- [1781](1781-tags-expiry-and-browsers.md) Tags, expiry and browsers
 - [1840](1840-the-manual.md) The layout of the manual

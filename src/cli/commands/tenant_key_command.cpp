@@ -20,6 +20,7 @@ struct KeyOptions {
   std::string tenant;
   std::string access_key;
   KeyScope scope;
+  std::optional<std::string> class_name;
   std::optional<std::string> bucket;
   std::optional<std::string> prefix;
   std::optional<std::string> expiry;
@@ -70,6 +71,7 @@ Task<Status> add_key(AdminClient& admin, bool json, KeyOptions options) {
                       .key_scope = options.scope,
                       .key_nonce = (std::uint64_t{entropy()} << 32U) | entropy()};
   Status status = parse_flag("--expires", options.expiry, change.key_scope.expiry_time, parse_expiry);
+  status.Update(parse_flag("--class", options.class_name, change.key_scope.class_name, parse_restriction));
   status.Update(parse_flag("--bucket", options.bucket, change.key_scope.bucket, parse_restriction));
   status.Update(parse_flag("--prefix", options.prefix, change.key_scope.prefix, parse_restriction));
   if (!status.ok()) co_return status;
@@ -119,7 +121,7 @@ void add_key_commands(CLI::App& tenant_group) {
   CLI::App& group = *tenant_group.add_subcommand("key", "Manage a tenant's additional keys")->require_subcommand(1);
   const auto options = std::make_shared<KeyOptions>();
   CLI::App& add = add_tenant_subcommand(group, "add", "Add a key and print it", options, add_key);
-  add.add_option("--class", options->scope.class_name, "The traffic class of its requests")->type_name("CLASS");
+  add.add_option("--class", options->class_name, "The traffic class of its requests")->type_name("CLASS");
   add.add_flag("--read-only", options->scope.is_read_only, "Allow only reads and listings");
   add.add_option("--bucket", options->bucket, "Allow only this bucket")->type_name("BUCKET");
   add.add_option("--prefix", options->prefix, "Allow only the bucket's objects whose keys start with it")

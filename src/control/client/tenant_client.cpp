@@ -118,6 +118,10 @@ std::vector<TenantId> TenantClient::list_tenant_ids() const {
   return ids;
 }
 
+const Tenant* TenantClient::find_by_name(std::string_view name) const {
+  return table_->get_tenants().find_by_name(name);
+}
+
 const Tenant* TenantClient::find_by_access_key(std::string_view access_key) const {
   return table_->get_tenants().find_by_access_key(access_key);
 }

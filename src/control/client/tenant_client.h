@@ -40,6 +40,7 @@ class TenantClient {
 
   // These return null if there is no such tenant. The pointer is invalid after a suspension.
   [[nodiscard]] const Tenant* find_tenant(TenantId id) const;
+  [[nodiscard]] const Tenant* find_by_name(std::string_view name) const;
   [[nodiscard]] const Tenant* find_by_access_key(std::string_view access_key) const;
 
   // The version of the feed's attachment. It is 0 until the quotas arrive.

@@ -14,6 +14,26 @@ Task<Result<Response>> get_bucket_location(Operation& operation);
 Task<Result<Response>> get_bucket_versioning(Operation& operation);
 Task<Result<Response>> get_acl(Operation& operation);  // Of a bucket or an object.
 
+// configuration_handlers.cpp
+Task<Result<Response>> put_bucket_tagging(Operation& operation);
+Task<Result<Response>> get_bucket_tagging(Operation& operation);
+Task<Result<Response>> delete_bucket_tagging(Operation& operation);
+Task<Result<Response>> put_bucket_cors(Operation& operation);
+Task<Result<Response>> get_bucket_cors(Operation& operation);
+Task<Result<Response>> delete_bucket_cors(Operation& operation);
+Task<Result<Response>> put_bucket_lifecycle(Operation& operation);
+Task<Result<Response>> get_bucket_lifecycle(Operation& operation);
+Task<Result<Response>> delete_bucket_lifecycle(Operation& operation);
+Task<Result<Response>> put_bucket_acl(Operation& operation);
+
+// Its two steps, which CreateBucket shares. They use the request's x-amz-acl.
+Status check_bucket_acl(const Operation& operation);
+Task<Status> store_bucket_acl(Operation& operation);
+
+// tagging_handlers.cpp
+Task<Result<Response>> put_object_tagging(Operation& operation);
+Task<Result<Response>> delete_object_tagging(Operation& operation);
+
 // default_configuration.cpp: the configurations that no request can set
 Task<Result<Response>> get_default_configuration(Operation& operation);
 Task<Result<Response>> delete_default_configuration(Operation& operation);

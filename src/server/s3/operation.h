@@ -12,6 +12,9 @@
 
 namespace tierq::s3 {
 
+class AccessCache;
+class LifecycleRunner;
+
 struct Response {
   http::ResponseHead head;
   std::string body;
@@ -62,6 +65,8 @@ struct Operation {
   Md5Batcher& md5_batcher;
   BucketCache& buckets;
   PartCollector& collector;
+  AccessCache& access;
+  LifecycleRunner& lifecycle;
   TenantStore store;
   TenantReporter* reporter = nullptr;
 };

@@ -35,6 +35,8 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"HEAD", kObject, "", "versionId", get_object},
     {"PUT", kObject, "uploadId", "partNumber", upload_part},
     {"PUT", kObject, "uploadId", "partNumber", upload_part_copy, true},
+    {"PUT", kObject, "tagging", "versionId", put_object_tagging},
+    {"DELETE", kObject, "tagging", "versionId", delete_object_tagging},
     {"PUT", kObject, "", "", put_object},
     {"PUT", kObject, "", "", copy_object, true},
     {"POST", kObject, "uploads", "", create_multipart_upload},
@@ -48,7 +50,16 @@ constexpr auto kRoutes = std::to_array<Route>({
      "accelerate encryption logging notification object-lock ownershipControls policy policyStatus "
      "publicAccessBlock replication requestPayment website",
      "", get_default_configuration},
-    {"GET", kBucket, "cors lifecycle tagging", "", get_default_configuration},
+    {"PUT", kBucket, "tagging", "", put_bucket_tagging},
+    {"GET", kBucket, "tagging", "", get_bucket_tagging},
+    {"DELETE", kBucket, "tagging", "", delete_bucket_tagging},
+    {"PUT", kBucket, "cors", "", put_bucket_cors},
+    {"GET", kBucket, "cors", "", get_bucket_cors},
+    {"DELETE", kBucket, "cors", "", delete_bucket_cors},
+    {"PUT", kBucket, "lifecycle", "", put_bucket_lifecycle},
+    {"GET", kBucket, "lifecycle", "", get_bucket_lifecycle},
+    {"DELETE", kBucket, "lifecycle", "", delete_bucket_lifecycle},
+    {"PUT", kBucket, "acl", "", put_bucket_acl},
     {"DELETE", kBucket, "encryption ownershipControls policy publicAccessBlock replication website", "",
      delete_default_configuration},
     {"GET", kBucket, "uploads", "prefix delimiter encoding-type max-uploads key-marker upload-id-marker",
@@ -84,6 +95,7 @@ struct NeutralValues {
 constexpr auto kNeutralValues = std::to_array<NeutralValues>({
     {"acl", "private bucket-owner-full-control bucket-owner-read"},
     {"storage-class", "STANDARD REDUCED_REDUNDANCY"},  // The second only permits less than is provided.
+    {"transition-default-minimum-object-size", "all_storage_classes_128K varies_by_storage_class"},
     {"bucket-namespace", "global"},
     {"object-lock-legal-hold", "OFF"},
     {"optional-object-attributes", "RestoreStatus"},  // No object is archived, so none has that status.
@@ -118,7 +130,9 @@ bool is_supported_field(const http::Field& field, const Route& route) {
   }
   if (name == "if-match-size" || name == "if-match-last-modified-time") return route.handler == delete_object;
   if (name == "if-match-initiated-time") return route.handler == abort_multipart_upload;
-  if (name == "tagging") return field.value.empty();
+  if (name == "tagging") return true;
+  if (name == "acl" && field.value == "public-read")
+    return route.handler == create_bucket || route.handler == put_bucket_acl;
   const auto* const neutral = std::ranges::find(kNeutralValues, name, &NeutralValues::name);
   return neutral != kNeutralValues.end() && contains_word(neutral->values, field.value);
 }

@@ -14,6 +14,10 @@ s3::ServiceOptions make_service_options(const S3Config& config, const Gateway& g
   s3::ServiceOptions options{.domains = {s3::normalize_host(config.listen_address)},
                              .list_tenants = [&gateway] { return gateway.get_tenants().list_tenant_ids(); }};
   options.reporter = reporter;
+  options.find_named_tenant = [&gateway](std::string_view name) -> Result<const Tenant*> {
+    if (!gateway.is_ready()) return make_unready_error();
+    return gateway.get_tenants().find_by_name(name);
+  };
   for (const std::string& domain : config.domains) options.domains.push_back(s3::normalize_host(domain));
   return options;
 }

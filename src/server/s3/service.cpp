@@ -4,6 +4,8 @@
 
 #include "scheduling/resources/cpu_account.h"
 #include "server/s3/auth/authorizer.h"
+#include "server/s3/browser/form_upload.h"
+#include "server/s3/browser/unsigned_requests.h"
 #include "server/s3/router.h"
 
 namespace tierq::s3 {
@@ -41,6 +43,8 @@ RequestOutcome classify_error(const Status& status, int http_status) {
 
 // The id of a bucket's owner is its tenant's name.
 Status check_expected_owner(const Request& request, std::string_view tenant_name) {
+  if (!request.get_owner_name().empty() && request.get_owner_name() != tenant_name)
+    return make_error(kAccessDenied, "the path names another tenant than that of the access key");
   for (const std::string_view name : {"x-amz-expected-bucket-owner", "x-amz-source-expected-bucket-owner"}) {
     if (request.find_field(name).value_or(tenant_name) != tenant_name)
       return make_error(kAccessDenied, fmt::format("{} is not the name of the bucket's tenant", name));
@@ -80,9 +84,20 @@ Task<> Service::handle_exchange(http::Exchange& exchange) {
 
 Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat& heartbeat, RequestWait& wait,
                                     std::string_view request_id) {
-  const Result<Request> request = Request::parse(exchange.get_request(), domains_);
+  Result<Request> request = Request::parse(exchange.get_request(), domains_);
   if (!request.ok()) co_return request.status();
-  Result<Identity> identity = authenticator_.authenticate_request(*request, runtime_.get_wall_time());
+  if (request->get_head().method == "OPTIONS") {
+    const Status status = co_await check_preflight(*request, authenticator_, access_, heartbeat.get_common_head());
+    co_return status.ok() ? co_await send_response(exchange, heartbeat, {}, wait, request_id) : status;
+  }
+  const auto form = is_form_upload(*request) ? std::make_unique<FormUpload>(exchange) : nullptr;
+  if (form) {
+    if (Status status = co_await form->read_fields(*request); !status.ok()) co_return status;
+  }
+  const bool is_anonymous = !form && !request->get_owner_name().empty() && !is_signed(*request);
+  Result<Identity> identity = form           ? form->authenticate_form(authenticator_, runtime_.get_wall_time())
+                              : is_anonymous ? access_.make_anonymous_identity(request->get_owner_name())
+                                             : authenticator_.authenticate_request(*request, runtime_.get_wall_time());
   if (!identity.ok()) co_return identity.status();
   const std::optional<UnconfirmedKeys> unconfirmed_keys = objects_.get_unconfirmed_keys(identity->secret_key);
   // The exchange may miss a pause during which the request's body went on arriving.
@@ -97,18 +112,36 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
       {.tenant = cpu_account, .cost = kArrivalCpuCost, .deadline = now + (timeout / 2), .is_arrival = true});
   wait.record_wait(WaitCause::kCpu, now, runtime_.now());
   if (!has_turn) co_return make_shortage_status(Resource::kCpu);
-  if (Status status = exchange.set_tenant(identity->tenant); !status.ok()) co_return status;
+  // An anonymous connection stays among those without a key, so it takes none of the tenant's.
+  if (Status status = is_anonymous ? absl::OkStatus() : exchange.set_tenant(identity->tenant); !status.ok())
+    co_return status;
   if (cpu_account != identity->tenant) exchange.set_cpu_account(cpu_account);
+  if (Status status = check_expected_owner(*request, identity->tenant_name); !status.ok()) co_return status;
+  if (form || request->find_field("origin")) {
+    const Status status =
+        co_await prepare_browser_request(*request, *identity, form.get(), heartbeat.get_common_head());
+    if (!status.ok()) co_return status;
+  }
   const Result<OperationHandler*> handler = route_request(*request);
   if (!handler.ok()) co_return handler.status();
-  if (Status status = check_expected_owner(*request, identity->tenant_name); !status.ok()) co_return status;
 
   ReplyHold reply_hold;
-  Operation operation{exchange,  heartbeat,  *request,
-                      *identity, digests_,   md5_batcher_,
-                      buckets_,  collector_, TenantStore(runtime_, objects_, identity->tenant)};
+  Operation operation{form ? *form : exchange,
+                      heartbeat,
+                      *request,
+                      *identity,
+                      digests_,
+                      md5_batcher_,
+                      buckets_,
+                      collector_,
+                      access_,
+                      lifecycle_,
+                      TenantStore(runtime_, objects_, identity->tenant)};
   if (Status status = authorize_operation(operation, *handler); !status.ok()) co_return status;
   operation.reporter = reporter_;
+  if (!request->find_field("x-amz-tagging").value_or("").empty()) {
+    if (Status status = check_upgrade_finalized(operation.store, "tags"); !status.ok()) co_return status;
+  }
   operation.store.set_options(*options);
   operation.store.set_traffic_class(identity->traffic_class);
   operation.store.set_wait(&wait);
@@ -119,11 +152,30 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
   operation.store.set_cancellation(exchange.get_cancellation());
   if (is_part_of_transfer(*request)) operation.store.set_transfer_part();
   if (request->get_head().method == "GET") operation.store.start_read_timeout();
-  Result<Response> response = co_await (*handler)(operation);
+  Result<Response> response =
+      co_await (is_anonymous ? run_anonymous_operation(operation, *handler) : (*handler)(operation));
   if (!response.ok()) co_return response.status();
+  if (form) response = form->convert_response(std::move(*response));
   reply_hold.release_charge();
   add_stripe_ages(response->head, operation.store.get_stripe_times(), runtime_.now());
   co_return co_await send_response(exchange, heartbeat, std::move(*response), wait, request_id);
+}
+
+Task<Status> Service::prepare_browser_request(Request& request, const Identity& identity, FormUpload* form,
+                                              http::ResponseHead& common_head) {
+  if (request.find_field("origin")) {
+    const auto access =
+        co_await access_.find_access(identity.tenant, request.get_name().bucket, form != nullptr || is_signed(request));
+    if (!access.ok()) co_return access.status();
+    add_cors_fields(common_head, (*access)->cors_rules, request);
+  }
+  if (form == nullptr) co_return absl::OkStatus();
+  const Status status =
+      co_await form->open_file(objects_.get_resources().buffers, identity.tenant, runtime_.get_wall_time());
+  Result<Request> put_request = status.ok() ? Request::parse(form->get_request()) : status;
+  if (!put_request.ok()) co_return put_request.status();
+  request = std::move(*put_request);
+  co_return check_expected_owner(request, identity.tenant_name);
 }
 
 Task<Status> Service::send_response(http::Exchange& exchange, ResponseHeartbeat& heartbeat, Response response,
@@ -137,6 +189,7 @@ Task<Status> Service::send_response(http::Exchange& exchange, ResponseHeartbeat&
   if (response.stream) data = co_await response.stream->read_some();
   if (!data.ok()) co_return data.status();
   response.head.add_field("x-amz-request-id", request_id);
+  response.head.fields += heartbeat.get_common_head().fields;
   if (wait.get_total() >= kMinReportedWait) {
     response.head.add_field("x-tierq-wait-ms", std::to_string(wait.get_total() / 1ms));
     response.head.add_field("x-tierq-wait-cause", wait.get_main_cause());

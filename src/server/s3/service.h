@@ -2,13 +2,16 @@
 
 #include "server/gateway/tenant_reporter.h"
 #include "server/s3/auth/authenticator.h"
+#include "server/s3/browser/access_cache.h"
 #include "server/s3/bucket/bucket_cache.h"
+#include "server/s3/bucket/lifecycle_runner.h"
 #include "server/s3/multipart/manifest_verifier.h"
 #include "server/s3/multipart/part_collector.h"
 #include "server/s3/request/md5_batcher.h"
 
 namespace tierq::s3 {
 
+class FormUpload;
 struct Response;
 class ResponseHeartbeat;
 
@@ -16,6 +19,7 @@ struct ServiceOptions {
   std::vector<std::string> domains;  // Normalized; see `find_host_bucket`.
   PartCollector::TenantLister list_tenants;
   TenantReporter* reporter = nullptr;  // Outlives the service.
+  TenantLookup find_named_tenant;      // Takes a tenant's name instead of an access key.
 };
 
 // The S3 API over an object service. It does no I/O of its own, so it runs on either runtime.
@@ -28,7 +32,9 @@ class Service final : public http::Handler {
         domains_(std::move(options.domains)),
         reporter_(options.reporter),
         authenticator_(digests_, std::move(find_tenant)),
-        collector_(runtime, objects, buckets_, std::move(options.list_tenants)) {}
+        collector_(runtime, objects, buckets_, options.list_tenants),
+        access_(runtime, objects, buckets_, std::move(options.find_named_tenant)),
+        lifecycle_(runtime, objects, buckets_, collector_, std::move(options.list_tenants)) {}
 
   Task<> handle_exchange(http::Exchange& exchange) override;
   [[nodiscard]] std::string_view get_eviction_response() const override;
@@ -37,6 +43,10 @@ class Service final : public http::Handler {
   // Returns an error only if nothing but the heartbeat has been sent.
   Task<Status> run_operation(http::Exchange& exchange, ResponseHeartbeat& heartbeat, RequestWait& wait,
                              std::string_view request_id);
+
+  // Adds the CORS fields to `common_head`. Unless `form` is null, it replaces `request` by the form's PutObject.
+  Task<Status> prepare_browser_request(Request& request, const Identity& identity, FormUpload* form,
+                                       http::ResponseHead& common_head);
   Task<Status> send_response(http::Exchange& exchange, ResponseHeartbeat& heartbeat, Response response,
                              const RequestWait& wait, std::string_view request_id);
 
@@ -50,6 +60,8 @@ class Service final : public http::Handler {
   BucketCache buckets_;
   ManifestVerifier manifests_{buckets_};
   PartCollector collector_;
+  AccessCache access_;
+  LifecycleRunner lifecycle_;
 };
 
 }  // namespace tierq::s3

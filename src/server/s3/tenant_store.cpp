@@ -331,14 +331,36 @@ Task<Status> TenantStore::rewrite_if_superseded(Bytes key, std::unique_ptr<Objec
   const Layout layout = reader->get_record().get_object_layout();
   auto created = co_await create_object(std::move(key), layout, expected_version);
   if (!created.ok()) co_return created.status();
-  for (std::uint32_t stripe = 0; stripe < layout.get_stripe_count(); ++stripe) {
-    Result<Bytes> data = co_await read_stripe(reader, stripe);
-    if (!data.ok()) co_return data.status();
-    const Status status = co_await (*created)->write_stripe(stripe, std::move(*data), make_deadline());
-    if (!status.ok()) co_return convert_busy_to_unavailable(status);
-  }
+  if (Status status = co_await copy_stripes(reader, **created, 0); !status.ok()) co_return status;
   writer = std::move(*created);
   co_return absl::OkStatus();
+}
+
+Task<Status> TenantStore::copy_stripes(std::shared_ptr<ObjectReader> reader, ObjectWriter& writer,
+                                       std::uint32_t first_stripe) {
+  for (std::uint32_t stripe = first_stripe; stripe < reader->get_record().get_object_layout().get_stripe_count();
+       ++stripe) {
+    Result<Bytes> data = co_await read_stripe(reader, stripe);
+    if (!data.ok()) co_return data.status();
+    const Status status = co_await writer.write_stripe(stripe, std::move(*data), make_deadline());
+    if (!status.ok()) co_return convert_busy_to_unavailable(status);
+  }
+  co_return absl::OkStatus();
+}
+
+// The first stripe is read before the writer is admitted, which may otherwise hold the tokens that the read needs.
+Task<Status> TenantStore::replace_metadata(Bytes key, std::shared_ptr<ObjectReader> reader, Bytes metadata) {
+  const Layout layout = reader->get_record().get_object_layout();
+  if (Status status = co_await reserve_buffer(layout.get_stripe_size(0)); !status.ok()) co_return status;
+  Result<Bytes> data = co_await read_stripe(reader, 0);
+  if (!data.ok()) co_return data.status();
+  const auto writer =
+      co_await create_object(std::move(key), layout, reader->get_record().version, /*is_quota_exempt=*/true);
+  if (!writer.ok()) co_return writer.status();
+  Status status = co_await write_only_stripe(**writer, std::move(*data));
+  if (status.ok()) status = co_await copy_stripes(reader, **writer, 1);
+  if (status.ok()) status = co_await prepare_commit(**writer);
+  co_return status.ok() ? co_await commit_object(**writer, std::move(metadata)) : status;
 }
 
 Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::write_bytes(Bytes key, Bytes content,

@@ -166,6 +166,9 @@ class TenantStore {
   Task<Status> rewrite_if_superseded(Bytes key, std::unique_ptr<ObjectWriter>& writer,
                                      std::optional<Version> expected_version = {});
 
+  // Writes the content of `reader` again with `metadata`, conditional on its version, and whatever the tenant's quota.
+  Task<Status> replace_metadata(Bytes key, std::shared_ptr<ObjectReader> reader, Bytes metadata);
+
   // See `ObjectWriter::prepare_commit`. It may take long, so call it before the last checks of a commit.
   Task<Status> prepare_commit(ObjectWriter& writer, std::vector<Bytes> part_keys = {}) const;
   Task<Status> commit_object(ObjectWriter& writer, Bytes metadata);
@@ -192,6 +195,7 @@ class TenantStore {
   Task<Result<std::unique_ptr<ObjectWriter>>> create_object(Bytes key, Layout layout,
                                                             std::optional<Version> expected_version,
                                                             bool is_quota_exempt = false);
+  Task<Status> copy_stripes(std::shared_ptr<ObjectReader> reader, ObjectWriter& writer, std::uint32_t first_stripe);
   Task<Status> record_stripe_time(std::uint32_t stripe, Task<Status> write);
 
   Runtime& runtime_;

@@ -5,6 +5,7 @@ import hashlib
 import os
 import pathlib
 import subprocess
+import time
 import tomllib
 import unittest
 import urllib.parse
@@ -137,8 +138,40 @@ class Boto3Test(unittest.TestCase):
             self.assertEqual(sorted(outcomes), ["OK"] + ["PreconditionFailed"] * 7)
             self.assertEqual(self.read_object(), bodies[outcomes.index("OK")])
 
+    def test_tags_select_the_objects_that_expire(self):
+        tags = {"TagSet": [{"Key": "state", "Value": "old"}]}
+        body = (INPUT / "stripes").read_bytes()
+        self.s3.put_object(Bucket=self.bucket, Key="kept", Tagging="state=new")
+        self.s3.put_object(**self.object, Body=body)
+        self.s3.put_object_tagging(**self.object, Tagging=tags)
+        self.assertEqual(self.s3.get_object_tagging(**self.object)["TagSet"], tags["TagSet"])
+        self.assertTrue(self.read_object() == body)
+        self.s3.put_bucket_tagging(Bucket=self.bucket, Tagging=tags)
+        self.assertEqual(self.s3.get_bucket_tagging(Bucket=self.bucket)["TagSet"], tags["TagSet"])
+        rule = {"Status": "Enabled", "Filter": {"Tag": tags["TagSet"][0]}, "Expiration": {"Date": "2020-01-01"}}
+        self.s3.put_bucket_lifecycle_configuration(Bucket=self.bucket, LifecycleConfiguration={"Rules": [rule]})
+        deadline = time.monotonic() + 30
+        while self.s3.list_objects_v2(Bucket=self.bucket)["KeyCount"] == 2 and time.monotonic() < deadline:
+            time.sleep(0.1)
+        self.assertEqual([entry["Key"] for entry in self.s3.list_objects_v2(Bucket=self.bucket)["Contents"]], ["kept"])
+
+    def test_cross_origin_forms(self):
+        rule = {"AllowedOrigins": ["https://example.org"], "AllowedMethods": ["POST", "PUT"]}
+        self.s3.put_bucket_cors(Bucket=self.bucket, CORSConfiguration={"CORSRules": [rule]})
+        options = ["--fail", "--include", "--header", "Origin: https://example.org"]
+        for client in [self.s3, create_client(config=Config(signature_version="s3v4"))]:
+            url = client.generate_presigned_url("put_object", self.object)
+            preflight = run_curl(*options, "-X", "OPTIONS", "--header", "Access-Control-Request-Method: PUT", url)
+            self.assertIn(b"Access-Control-Allow-Methods: POST, PUT", preflight)
+            self.s3.delete_object(**self.object)
+            form = client.generate_presigned_post(self.bucket, "key")
+            fields = [part for name, value in form["fields"].items() for part in ["--form-string", f"{name}={value}"]]
+            response = run_curl(*options, *fields, "--form", f"file=@{INPUT / 'stripes'}", form["url"])
+            self.assertIn(b"Access-Control-Allow-Origin: https://example.org", response)
+            self.assertTrue(self.read_object() == (INPUT / "stripes").read_bytes())
+
     def test_refuses_unsupported_features(self):
-        for feature in [{"ACL": "public-read"}, {"ServerSideEncryption": "AES256"}, {"Tagging": "a=b"}]:
+        for feature in [{"ACL": "public-read"}, {"ServerSideEncryption": "AES256"}]:
             self.assert_error("NotImplemented", self.s3.put_object, Body=b"data", **feature)
         self.assert_error("NoSuchKey", self.s3.get_object)
 

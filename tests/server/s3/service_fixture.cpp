@@ -112,7 +112,9 @@ void ServiceFixture::restart_gateway(std::size_t gateway) {
         return tenant == tenants_.end() ? nullptr : &*tenant;
       },
       ServiceOptions{.domains = {"s3.example.com", "s3.amazonaws.com"},
-                     .list_tenants = [] { return std::vector<TenantId>{1, 2}; }});
+                     .list_tenants = [] { return std::vector<TenantId>{1, 2}; },
+                     .find_named_tenant =
+                         [this](std::string_view name) { return name == "first" ? &tenants_.front() : nullptr; }});
 }
 
 Task<Reply> call_service(Service& service, Runtime& runtime, std::string secret_key, Call call) {

@@ -74,6 +74,8 @@ class ServiceFixture {
   MemoryObjectService store{runtime};
   DigestFactory digests;
 
+  TenantPolicy& get_first_policy() { return tenants_.front().policy; }
+
   // Gives the tenant "first" a key with `kSecretKey`.
   void add_key(std::string access_key, KeyScope scope) {
     tenants_.front().added_keys.push_back({std::move(access_key), kSecretKey, std::move(scope)});

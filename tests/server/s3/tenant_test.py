@@ -108,6 +108,32 @@ class TenantTest(unittest.TestCase):
         expiring_client = create_client(self.add_key("--expires", "3s"))
         wait_until(lambda: get_error_code(expiring_client.list_buckets) == "AccessDenied")
 
+    def test_an_empty_restriction_is_refused(self):
+        for option in ("--class", "--bucket", "--prefix"):
+            command = [os.environ["TIERQ"], "tenant", "key", "add", self.tenant, option, ""]
+            result = subprocess.run(command, capture_output=True, text=True)
+            self.assertRegex(result.stderr, f"{option}.*not empty")
+        self.assertEqual(len(run_tenant_command("key", "list", self.tenant)), 1)
+
+    def test_anonymous_reads_have_their_own_limit(self):
+        url = f"{os.environ['AWS_ENDPOINT_URL']}/{self.tenant}:bucket/out"
+        self.assertEqual(get_error_code(self.s3.put_bucket_acl, Bucket="bucket", ACL="public-read"), "AccessDenied")
+        run_tenant_command("class", "set", self.tenant, "anonymous", "--limit", "20")
+        time.sleep(1)
+        self.assertEqual(get_url_status(url), 403)
+        self.s3.put_bucket_acl(Bucket="bucket", ACL="public-read")
+
+        def is_anonymous_read_throttled():
+            with urllib.request.urlopen(url) as response:
+                self.assertEqual(response.read(), b"data")
+                return response.headers["x-tierq-wait-cause"] == "class_limit"
+
+        wait_until(lambda: any(is_anonymous_read_throttled() for _ in range(20)))
+        fields = self.s3.get_object(Bucket="bucket", Key="out")["ResponseMetadata"]["HTTPHeaders"]
+        self.assertNotEqual(fields.get("x-tierq-wait-cause"), "class_limit")
+        self.s3.put_bucket_acl(Bucket="bucket", ACL="private")
+        self.assertEqual(get_url_status(url), 403)
+
     def test_a_class_at_its_limit_is_reported(self):
         pathlib.Path("tenants.toml").write_text(
             f"[[tenant]]\nname = '{self.tenant}'\nreservation = 100\nlimit = 400\n"

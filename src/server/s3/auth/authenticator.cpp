@@ -1,5 +1,6 @@
 #include "server/s3/auth/authenticator.h"
 
+#include "net/http/text.h"
 #include "server/s3/auth/signature_v2.h"
 #include "server/s3/request/error.h"
 
@@ -20,12 +21,36 @@ Result<Identity> Authenticator::authenticate_request(const Request& request, Wal
   }
   if (request.find_parameter("X-Amz-Algorithm")) return authenticate_v4(request, now);
   if (request.find_parameter("AWSAccessKeyId")) return authenticate_v2(request, now);
-  // The credentials of a form upload are in its body.
-  if (request.get_head().method == "POST" &&
-      request.find_field("content-type").value_or("").starts_with("multipart/form-data")) {
-    return make_error(kNotImplemented, "POST with multipart/form-data is not supported; use a presigned PUT");
-  }
   return make_error(kAccessDenied, "the request is not signed");
+}
+
+bool is_signed(const Request& request) {
+  return request.find_field("authorization") || request.find_parameter("X-Amz-Algorithm") ||
+         request.find_parameter("AWSAccessKeyId");
+}
+
+Result<const Tenant*> Authenticator::find_presigning_tenant(const Request& request) {
+  std::string_view credential =
+      request.find_parameter("X-Amz-Credential").value_or(request.find_parameter("AWSAccessKeyId").value_or(""));
+  if (credential.empty()) return nullptr;
+  return find_tenant_(http::consume_token(credential, '/'));
+}
+
+Result<Identity> Authenticator::authenticate_policy(std::string_view policy, const PolicySignature& signature,
+                                                    WallTime now) {
+  std::string_view scope = signature.credential;
+  const std::string_view access_key = http::consume_token(scope, '/');
+  if (signature.is_v4 && (std::ranges::count(scope, '/') != 3 || !scope.ends_with("/s3/aws4_request")))
+    return make_error(kInvalidArgument, "x-amz-credential must be KEY/DATE/REGION/s3/aws4_request");
+  const Result<const Tenant*> tenant = get_tenant(access_key);
+  if (!tenant.ok()) return tenant.status();
+  const KeyView key = (*tenant)->get_key(access_key);
+  const std::string expected =
+      signature.is_v4 ? encode_hex(verifier_.derive_key(key.secret_key, scope)->compute(policy))
+                      : encode_base64(digests_.create_hmac(Algorithm::kSha1, key.secret_key).compute(policy));
+  if (!are_signatures_equal(expected, signature.signature))
+    return make_error(kSignatureDoesNotMatch, "the signature does not match the policy and the secret key");
+  return make_identity(**tenant, key, now);
 }
 
 Result<Identity> Authenticator::authenticate_v2(const Request& request, WallTime now) {

@@ -22,13 +22,27 @@ struct Identity {
 // For a request whose signature `key` has verified. Fails if the key has expired.
 Result<Identity> make_identity(const Tenant& tenant, KeyView key, WallTime now);
 
-// Finds the tenant that signed a request. There is no anonymous access.
+// Of the policy in a form.
+struct PolicySignature {
+  bool is_v4 = false;
+  std::string_view credential;  // The access key. In SigV4, its scope follows.
+  std::string_view signature;
+};
+
+// Whether `request` has a signature in its header or its query.
+bool is_signed(const Request& request);
+
+// Finds the tenant that signed a request.
 class Authenticator {
  public:
   Authenticator(const DigestFactory& digests, TenantLookup find_tenant)
       : digests_(digests), find_tenant_(std::move(find_tenant)), verifier_(digests) {}
 
   Result<Identity> authenticate_request(const Request& request, WallTime now);
+  Result<Identity> authenticate_policy(std::string_view policy, const PolicySignature& signature, WallTime now);
+
+  // The tenant of the access key in a presigned URL, or null. It verifies nothing.
+  Result<const Tenant*> find_presigning_tenant(const Request& request);
 
  private:
   Result<Identity> authenticate_v2(const Request& request, WallTime now);

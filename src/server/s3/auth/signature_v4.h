@@ -50,10 +50,10 @@ class SignatureV4Verifier {
   Result<std::shared_ptr<Hmac>> verify_request(const Request& request, const SignatureV4& signature,
                                                const std::string& secret_key);
 
+  [[nodiscard]] std::shared_ptr<Hmac> derive_key(const std::string& secret_key, std::string_view scope) const;
+
  private:
   static constexpr std::size_t kMaxCachedKeyCount = 32'768;
-
-  [[nodiscard]] std::shared_ptr<Hmac> derive_key(const std::string& secret_key, std::string_view scope) const;
 
   const DigestFactory& digests_;
   Digest sha256_;

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "server/s3/browser/access_cache.h"
 #include "server/s3/handlers.h"
 #include "server/s3/multipart/upload.h"
 #include "server/s3/object/pipeline.h"
@@ -22,6 +23,16 @@ bool is_valid_bucket_name(std::string_view name) {
 
 std::string_view get_region(const BucketMetadata& bucket) {
   return bucket.location.empty() ? std::string_view("us-east-1") : bucket.location;
+}
+
+// Returns the grantee.
+XmlElement add_grant(XmlElement grants, const char* grantee_type, std::string_view permission) {
+  XmlElement grant = grants.add_element("Grant");
+  XmlElement grantee = grant.add_element("Grantee");
+  grantee.set_attribute("xmlns:xsi", "http://www.w3.org/2001/XMLSchema-instance");
+  grantee.set_attribute("xsi:type", grantee_type);
+  grant.add_text("Permission", permission);
+  return grantee;
 }
 
 Task<Result<BucketMetadata>> read_bucket(Operation& operation) {
@@ -186,6 +197,7 @@ Task<Result<Response>> create_bucket(Operation& operation) {
     co_return make_error(kInvalidBucketName,
                          fmt::format("\"{}\" is not a DNS name of 3 to 63 characters in lower case", bucket));
   }
+  if (Status status = check_bucket_acl(operation); !status.ok()) co_return status;
   const Result<Bytes> body = co_await operation.read_small_body(parse_checksum_request(operation.request));
   if (!body.ok()) co_return body.status();
   BucketMetadata metadata{.creation_time = operation.get_timestamp()};
@@ -208,6 +220,9 @@ Task<Result<Response>> create_bucket(Operation& operation) {
   if (status.ok()) status = (co_await operation.buckets.retain_bucket_after_deletion(operation.store, bucket)).status();
   if (absl::IsNotFound(status) || is_missing_bucket_error(status)) status = co_await store_bucket(operation, metadata);
   if (!status.ok() && !absl::IsAlreadyExists(status)) co_return status;
+  if (operation.request.find_field("x-amz-acl") == kPublicReadAcl) {
+    if (status = co_await store_bucket_acl(operation); !status.ok()) co_return status;
+  }
   Response response;
   response.head.add_field("Location", "/" + bucket);
   co_return response;
@@ -258,14 +273,15 @@ Task<Result<Response>> get_acl(Operation& operation) {
   const Status status = (co_await operation.store.head_object(key)).status();
   if (!status.ok()) co_return co_await operation.translate_lookup_error(status, name);
 
+  const Result<bool> is_public = co_await operation.access.check_bucket_public(operation.store, name.bucket);
+  if (!is_public.ok()) co_return is_public.status();
+
   XmlWriter xml("AccessControlPolicy");
   operation.add_owner(xml.get_root());
-  XmlElement grant = xml.get_root().add_element("AccessControlList").add_element("Grant");
-  XmlElement grantee = grant.add_element("Grantee");
-  grantee.set_attribute("xmlns:xsi", "http://www.w3.org/2001/XMLSchema-instance");
-  grantee.set_attribute("xsi:type", "CanonicalUser");
-  grantee.add_text("ID", operation.identity.tenant_name).add_text("DisplayName", operation.identity.tenant_name);
-  grant.add_text("Permission", "FULL_CONTROL");
+  const XmlElement grants = xml.get_root().add_element("AccessControlList");
+  if (*is_public) add_grant(grants, "Group", "READ").add_text("URI", "http://acs.amazonaws.com/groups/global/AllUsers");
+  const std::string& owner = operation.identity.tenant_name;
+  add_grant(grants, "CanonicalUser", "FULL_CONTROL").add_text("ID", owner).add_text("DisplayName", owner);
   co_return make_xml_response(xml);
 }
 

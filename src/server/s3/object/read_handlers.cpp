@@ -1,6 +1,7 @@
 #include "net/http/text.h"
 #include "server/s3/handlers.h"
 #include "server/s3/object/stored_fields.h"
+#include "server/s3/object/tags.h"
 #include "server/s3/request/conditions.h"
 
 namespace tierq::s3 {
@@ -183,7 +184,7 @@ Task<Result<Response>> get_object_tagging(Operation& operation) {
   const Result<ObjectMetadata> metadata = co_await read_metadata(operation);
   if (!metadata.ok()) co_return metadata.status();
   XmlWriter xml("Tagging");
-  xml.get_root().add_element("TagSet");  // Setting tags is refused, so no object has any.
+  add_tag_elements(xml.get_root().add_element("TagSet"), get_object_tags(metadata->fields));
   co_return make_xml_response(xml);
 }
 

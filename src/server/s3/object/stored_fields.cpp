@@ -7,6 +7,7 @@
 #include <boost/locale/encoding_utf.hpp>
 
 #include "net/http/text.h"
+#include "server/s3/object/tags.h"
 #include "server/s3/request/digest.h"
 #include "server/s3/request/error.h"
 #include "server/s3/s3_limits.h"
@@ -82,6 +83,11 @@ Result<std::vector<Parameter>> extract_stored_fields(const Request& request) {
                       fmt::format("user metadata has {} bytes (limit {}) and all stored fields have {} (limit {})",
                                   user_size, kMaxUserMetadataSize, total_size, kMaxStoredFieldsSize));
   }
+  if (const std::optional<std::string_view> query = request.find_field("x-amz-tagging")) {
+    const Result<TagSet> tags = parse_tagging_field(*query);
+    if (!tags.ok()) return tags.status();
+    set_object_tags(fields, *tags);
+  }
   return fields;
 }
 
@@ -96,12 +102,15 @@ void add_stored_fields(http::ResponseHead& head, const std::vector<Parameter>& f
       add_field(parameter.name.substr(kOverridePrefix.size()), parameter.value);
   }
   for (const Parameter& field : fields) {
-    if (field.name == kReplacedDateField || field.name == kUnconditionalField || field.name == kBucketCreationTimeField)
+    if (is_tag_field(field) || field.name == kReplacedDateField || field.name == kUnconditionalField ||
+        field.name == kBucketCreationTimeField)
       continue;
     if (request.get_parameters().empty() || !request.find_parameter(std::string(kOverridePrefix) + field.name)) {
       add_field(field.name, field.name.starts_with(kUserPrefix) ? encode_user_value(field.value) : field.value);
     }
   }
+  if (const auto tag_count = std::ranges::count_if(fields, is_tag_field); tag_count > 0)
+    head.add_field("x-amz-tagging-count", std::to_string(tag_count));
   if (!has_type) head.add_field("content-type", "binary/octet-stream");
 }
 

@@ -3,6 +3,7 @@
 #include "server/s3/object/conflict_backoff.h"
 #include "server/s3/object/object_write.h"
 #include "server/s3/object/stored_fields.h"
+#include "server/s3/object/tags.h"
 #include "server/s3/request/conditions.h"
 
 namespace tierq::s3 {
@@ -31,6 +32,11 @@ Task<Result<ObjectMetadata>> try_copy(Operation& operation, ObjectWrite& write, 
   if (!source.ok()) co_return source.status();
   const ObjectMetadata& source_metadata = (*source)->get_metadata();
   if (!fields) fields = source_metadata.fields;
+  const Result<TagSet> tags = operation.request.find_field("x-amz-tagging-directive") == "REPLACE"
+                                  ? parse_tagging_field(operation.request.find_field("x-amz-tagging").value_or(""))
+                                  : get_object_tags(source_metadata.fields);
+  if (!tags.ok()) co_return tags.status();
+  set_object_tags(*fields, *tags);
   if (!algorithm && source_metadata.checksum) algorithm = source_metadata.checksum->algorithm;
   if (is_self_copy) {
     if (Status status = write.expect_version((*source)->get_version()); !status.ok())
@@ -196,8 +202,9 @@ Task<Result<Response>> put_object(Operation& operation) {
 Task<Result<Response>> copy_object(Operation& operation) {
   const Request& request = operation.request;
   const std::string_view directive = request.find_field("x-amz-metadata-directive").value_or("COPY");
-  if (directive != "COPY" && directive != "REPLACE") {
-    co_return make_error(kInvalidArgument, "x-amz-metadata-directive must be COPY or REPLACE");
+  for (const std::string_view name : {"x-amz-metadata-directive", "x-amz-tagging-directive"}) {
+    if (const std::string_view value = request.find_field(name).value_or("COPY"); value != "COPY" && value != "REPLACE")
+      co_return make_error(kInvalidArgument, fmt::format("{} must be COPY or REPLACE", name));
   }
   if (request.find_field("x-amz-copy-source-range")) {
     co_return make_error(kInvalidArgument, "x-amz-copy-source-range applies to UploadPartCopy only");

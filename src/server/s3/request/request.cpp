@@ -23,8 +23,14 @@ Result<Request> Request::parse(const http::RequestHead& head, std::span<const st
   const Result<std::string> bucket = find_host_bucket(host == head.fields.end() ? "" : host->value, domains);
   if (!bucket.ok()) return bucket.status();
   request.is_virtual_hosted_ = !bucket->empty();
+  std::string_view name_path = request.path_;
+  if (const std::size_t end = name_path.find_first_of(":/", 1);
+      !request.is_virtual_hosted_ && end != std::string_view::npos && end > 1 && name_path[end] == ':') {
+    request.owner_name_ = name_path.substr(1, end - 1);
+    name_path.remove_prefix(end + 1);
+  }
   Result<ObjectName> name =
-      request.is_virtual_hosted_ ? parse_object_name(*bucket + request.path_) : parse_object_name(request.path_);
+      request.is_virtual_hosted_ ? parse_object_name(*bucket + request.path_) : parse_object_name(name_path);
   if (!name.ok()) return name.status();
   request.name_ = std::move(*name);
 

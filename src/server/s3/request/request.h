@@ -33,6 +33,10 @@ class Request {
   [[nodiscard]] std::string_view get_raw_path() const { return head_->target.substr(0, head_->target.find('?')); }
   [[nodiscard]] const std::string& get_path() const { return path_; }
   [[nodiscard]] const ObjectName& get_name() const { return name_; }
+
+  // The TENANT of a path that starts with "/TENANT:BUCKET", by which an unsigned request names it. Otherwise empty.
+  [[nodiscard]] const std::string& get_owner_name() const { return owner_name_; }
+
   [[nodiscard]] bool is_virtual_hosted() const { return is_virtual_hosted_; }
   [[nodiscard]] const std::vector<Parameter>& get_parameters() const { return parameters_; }
 
@@ -57,6 +61,7 @@ class Request {
   const http::RequestHead* head_ = nullptr;
   std::string path_;
   ObjectName name_;
+  std::string owner_name_;
   bool is_virtual_hosted_ = false;
   std::vector<Parameter> parameters_;
   std::vector<std::string> parameter_field_names_;  // In lower case.

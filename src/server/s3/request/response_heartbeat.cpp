@@ -17,7 +17,7 @@ Task<> ResponseHeartbeat::send_whitespace(Duration head_delay) {
     if (std::exchange(has_sent_head_, true)) {
       status_ = co_await exchange_.send_body(" ");
     } else {
-      http::ResponseHead head;
+      http::ResponseHead head = common_head_;
       head.add_field("Content-Type", "application/xml");
       head.add_field("x-amz-request-id", request_id_);
       // Whitespace may only follow the declaration.

@@ -21,6 +21,9 @@ class ResponseHeartbeat {
   // do nothing.
   void start_sending(Duration head_delay = kInterval);
 
+  // The fields that the response gets, whoever sends its head.
+  http::ResponseHead& get_common_head() { return common_head_; }
+
   [[nodiscard]] bool has_sent_head() const { return has_sent_head_; }
 
   // Only if `has_sent_head`: ends the response with `document`, a serialized `XmlWriter`.
@@ -35,6 +38,7 @@ class ResponseHeartbeat {
   Runtime& runtime_;
   http::Exchange& exchange_;
   std::string_view request_id_;
+  http::ResponseHead common_head_;
   bool has_sent_head_ = false;
   bool is_writing_ = false;
   bool is_finishing_ = false;

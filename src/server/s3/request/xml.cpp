@@ -6,6 +6,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/locale/utf.hpp>
 #include <iterator>
 #include <sstream>
@@ -24,6 +25,10 @@ constexpr int kMaxDepth = 8;
 // each of five checksums.
 constexpr std::size_t kMaxChildCount = 2 * kMaxPartCount;
 constexpr std::size_t kMaxTagCount = 20 * kMaxPartCount;
+
+// The list entries that are not children of the root.
+constexpr auto kNestedListEntries =
+    std::to_array<std::string_view>({"AllowedHeader", "AllowedMethod", "AllowedOrigin", "ExposeHeader", "Tag"});
 
 // `name` is the text between '&' and ';'. pugixml would keep an unknown reference as text, and end the text at "&#0;".
 bool append_reference(std::string& text, std::string_view name) {
@@ -71,8 +76,11 @@ Status normalize_element(pugi::xml_node element, int depth) {  // NOLINT(misc-no
     if (child.type() == pugi::node_element) {
       if (++child_count > kMaxChildCount) return reject(fmt::format("has more than {} children", kMaxChildCount));
       if (Status status = normalize_element(child, depth + 1); !status.ok()) return status;
-      // Only the entries of a list, which are children of the root, may repeat.
-      if (!names.insert(child.name()).second && (depth > 0 || child.first_child().type() != pugi::node_element))
+      // Only the entries of a list may repeat.
+      const bool is_list_entry = depth == 0
+                                     ? child.first_child().type() == pugi::node_element
+                                     : std::ranges::count(kNestedListEntries, std::string_view(child.name())) > 0;
+      if (!names.insert(child.name()).second && !is_list_entry)
         return reject(fmt::format("has more than one {:.64}", child.name()));
       continue;
     }

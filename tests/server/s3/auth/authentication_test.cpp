@@ -145,10 +145,10 @@ TEST_F(AuthenticationTest, ReportsAMissingSigV4ComponentAsMalformed) {
   }
 }
 
-TEST_F(AuthenticationTest, ReportsAFormUploadAsNotImplemented) {
+TEST_F(AuthenticationTest, RefusesAFormWithoutAFile) {
   const Fields form = {{"content-type", "multipart/form-data; boundary=b"}};
   store.priced_step_count = 0;
-  EXPECT_EQ(get_outcome({"POST", "/bucket", "--b--\r\n", form, ""}), "NotImplemented");
+  EXPECT_EQ(get_outcome({"POST", "/bucket", "--b--\r\n", form, ""}), "MalformedPOSTRequest");
   EXPECT_EQ(get_outcome({"POST", "/bucket", "", {}, ""}), "AccessDenied");
   EXPECT_EQ(get_outcome({"PUT", "/bucket/key", "--b--\r\n", form, ""}), "AccessDenied");
   EXPECT_EQ(store.priced_step_count, 0);

@@ -1,7 +1,7 @@
 // Every S3 operation with every kind of restricted key.
 #include <absl/strings/str_replace.h>
 
-#include "server/s3/service_fixture.h"
+#include "server/s3/browser/form_call.h"
 
 namespace tierq::s3 {
 namespace {
@@ -22,8 +22,16 @@ KeyScope make_scope(char letter, WallTime now) {
   return scopes.at(letter);
 }
 
+constexpr const char* kTaggingBody = "<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>";
+constexpr const char* kCorsBody =
+    "<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin><AllowedMethod>GET</AllowedMethod></CORSRule>"
+    "</CORSConfiguration>";
+constexpr const char* kLifecycleBody =
+    "<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter/><Expiration><Days>1</Days></Expiration></Rule>"
+    "</LifecycleConfiguration>";
+
 struct Case {
-  std::string method;
+  std::string method;  // FORM stands for the POST of a form for KEY.
   std::string target;  // KEY stands for an object's key, and UPLOAD for the id of an upload to it.
   std::string allowed_keys;
   Fields fields;
@@ -59,6 +67,12 @@ std::vector<Case> list_object_cases() {
        make_completion_body({{1, "8d777f385d3dfec8815d20f7496026dc"}})},
       {"DELETE", "/bucket/KEY?uploadId=UPLOAD", "abp"},
       {"DELETE", "/bucket/KEY", "abp"},
+      {"PUT", "/bucket/KEY?tagging=", "abp", {}, kTaggingBody},
+      {"DELETE", "/bucket/KEY?tagging=", "abp"},
+      {"FORM", "/bucket", "abp"},
+      {"FORM", "/first:bucket", "abp"},
+      {"GET", "/first%3Abucket/KEY", "arbpq"},
+      {"PUT", "/first%3Abucket/KEY", "abp"},
   };
 }
 
@@ -71,6 +85,18 @@ std::vector<Case> list_other_cases() {
       {"GET", "/bucket?acl=", "arb"},
       {"GET", "/bucket?logging=", "arb"},
       {"DELETE", "/bucket?policy=", "ab"},
+      {"DELETE", "/bucket?cors=", "ab"},
+      {"DELETE", "/bucket?lifecycle=", "ab"},
+      {"DELETE", "/bucket?tagging=", "ab"},
+      {"PUT", "/bucket?acl=", "a", {{"x-amz-acl", "private"}}},
+      {"PUT", "/bucket?acl=", "a", {{"x-amz-acl", "public-read"}}},
+      {"PUT", "/bucket", "a", {{"x-amz-acl", "public-read"}}},
+      {"PUT", "/bucket?cors=", "ab", {}, kCorsBody},
+      {"PUT", "/bucket?lifecycle=", "ab", {}, kLifecycleBody},
+      {"PUT", "/bucket?tagging=", "ab", {}, kTaggingBody},
+      {"GET", "/bucket?cors=", "arb"},
+      {"GET", "/bucket?lifecycle=", "arb"},
+      {"GET", "/bucket?tagging=", "arb"},
       {"GET", "/bucket", "arb"},
       {"GET", "/bucket?list-type=2", "arb"},
       {"GET", "/bucket?delimiter=%2F&prefix=in", "arb"},
@@ -96,6 +122,9 @@ void check_case(const Case& test_case, const std::string& object_key, char lette
     ASSERT_EQ(fixture.get_outcome({"PUT", target, "data"}), "200");
   const std::string upload = fixture.simulator.run_task(fixture.create_upload(path));
   ASSERT_EQ(fixture.get_outcome({"PUT", ServiceFixture::get_part_target(upload, 1), "data"}), "200");
+  for (const auto& [name, body] : Fields{{"cors", kCorsBody}, {"lifecycle", kLifecycleBody}, {"tagging", kTaggingBody}})
+    ASSERT_EQ(fixture.get_outcome({"PUT", "/bucket?" + name + "=", body}), "200");
+  fixture.get_first_policy().classes.push_back({.name = "anonymous", .limit = ClassRate{100}});
   fixture.add_key("scoped", make_scope(letter, fixture.runtime.get_wall_time()));
 
   Call call{
@@ -105,6 +134,11 @@ void check_case(const Case& test_case, const std::string& object_key, char lette
   if (const std::size_t query = call.target.find('?'); query != std::string::npos)
     call.target = call.target.substr(0, query) + absl::StrReplaceAll(call.target.substr(query), {{"/", "%2F"}});
   for (auto& [name, value] : call.fields) absl::StrReplaceAll({{"KEY", object_key}}, &value);
+  if (test_case.method == "FORM") {
+    call = make_form_call(fixture, {{"AWSAccessKeyId", "scoped"}, {"key", object_key}}, "new",
+                          R"({"bucket":"bucket"},["starts-with","$key",""])");
+    call.target = test_case.target;
+  }
   const Reply reply = fixture.run_call(call);
   if (is_allowed) {
     EXPECT_LT(reply.status, 300) << reply.body;

@@ -135,7 +135,6 @@ TEST_F(ObjectTest, RefusesUnsupportedFeatures) {
       {"DELETE", "/bucket/key?versionId=1"},
       {"PUT", "/bucket/key", "data", {{"if-unmodified-since", "Sat, 01 Jan 2000 00:00:00 GMT"}}},
       {"PUT", "/bucket/key", "data", {{"x-amz-acl", "public-read"}}},
-      {"PUT", "/bucket/key", "data", {{"x-amz-tagging", "a=b"}}},
       {"PUT", "/bucket/key", "data", {{"x-amz-server-side-encryption", "AES256"}}},
       {"PUT", "/bucket/key", "data", {{"x-amz-checksum-xxhash64", "AAAA"}}},
       {"PUT", "/bucket/key?x-amz-storage-class=GLACIER", "data"}};

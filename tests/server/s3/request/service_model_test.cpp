@@ -27,6 +27,8 @@ constexpr const char* kSupportedOperations = R"(
     GetBucketWebsite GetObject GetObjectAcl GetObjectAttributes GetObjectLockConfiguration GetObjectTagging
     GetPublicAccessBlock HeadBucket HeadObject ListBuckets ListDirectoryBuckets ListMultipartUploads ListObjectVersions
     ListObjects ListObjectsV2 ListParts PutObject UploadPart UploadPartCopy
+    DeleteBucketCors DeleteBucketLifecycle DeleteBucketTagging DeleteObjectTagging PutBucketAcl PutBucketCors
+    PutBucketLifecycle PutBucketLifecycleConfiguration PutBucketTagging PutObjectTagging
 )";
 
 // An empty value is not tried.
@@ -53,6 +55,7 @@ std::vector<InputClass> list_input_classes() {
           ?response-content-type ?response-expires ?start-after ?upload-id-marker ?version-id-marker)",
        "0"},
       {"x-amz-checksum-algorithm x-amz-sdk-checksum-algorithm", "CRC32"},
+      {"x-amz-tagging", "a=b"},
       // Accepted with a value that asks for what tierq does anyway.
       {"?versionId", "null", "1"},
       {"x-amz-acl", "private", "public-read-write"},
@@ -64,8 +67,8 @@ std::vector<InputClass> list_input_classes() {
       {"x-amz-optional-object-attributes", "RestoreStatus", "Other"},
       {"x-amz-request-payer", "requester"},
       {"x-amz-storage-class", "STANDARD", "GLACIER"},
+      {"x-amz-transition-default-minimum-object-size", "all_storage_classes_128K"},
       // Refused.
-      {"x-amz-tagging", "", "a=b"},
       {R"(x-amz-checksum-sha512 x-amz-checksum-xxhash128 x-amz-checksum-xxhash3 x-amz-checksum-xxhash64
           x-amz-copy-source-server-side-encryption-customer-algorithm
           x-amz-copy-source-server-side-encryption-customer-key
@@ -126,6 +129,7 @@ TEST_F(ServiceModelTest, EveryOperationAndInputIsClassified) {
     SCOPED_TRACE(words[0]);
     Call call{words[1], words[2]};
     if (std::ranges::count(words, "x-amz-copy-source") > 0) call.fields["x-amz-copy-source"] = "bucket/source";
+    if (words[0] == "PutBucketAcl") call.fields["x-amz-acl"] = "private";
     if (words[0] == "ListObjectsV2") call.target = "/bucket?list-type=2";
     const bool is_supported = unseen_names.erase(words[0]) > 0;
     EXPECT_EQ(is_implemented(call), is_supported);

@@ -1,0 +1,124 @@
+#include "server/s3/browser/access_cache.h"
+
+#include "server/s3/bucket/configuration.h"
+#include "server/s3/request/error.h"
+
+namespace tierq::s3 {
+namespace {
+
+// Of one tenant's buckets, within one lease.
+constexpr std::ptrdiff_t kMaxUnknownLookupCount = 16;
+constexpr std::ptrdiff_t kMaxExpectedLookupCount = 64;
+
+// For this long after a lookup, a public bucket or one with CORS rules counts as expected.
+constexpr Duration kRetentionDuration = 1min;
+
+}  // namespace
+
+Result<const Tenant*> AccessCache::find_tenant(std::string_view name) const {
+  if (!find_tenant_) return nullptr;
+  return find_tenant_(name);
+}
+
+Result<Identity> AccessCache::make_anonymous_identity(std::string_view tenant_name) const {
+  const Result<const Tenant*> tenant = find_tenant(tenant_name);
+  if (!tenant.ok()) return tenant.status();
+  const auto is_limited_class = [](const TrafficClass& candidate) {
+    return candidate.name == kAnonymousClassName && candidate.limit;
+  };
+  if (*tenant == nullptr || std::ranges::none_of((*tenant)->policy.classes, is_limited_class)) {
+    return make_error(
+        kAccessDenied,
+        fmt::format("public reads need a tenant with a traffic class \"{}\" that has a limit", kAnonymousClassName));
+  }
+  return Identity{.tenant = (*tenant)->id,
+                  .tenant_name = (*tenant)->name,
+                  .scope = {.is_read_only = true},
+                  .traffic_class = (*tenant)->policy.find_class_index(kAnonymousClassName).value_or(0)};
+}
+
+Task<Result<std::shared_ptr<const BucketAccess>>> AccessCache::find_access(TenantId tenant, std::string bucket,
+                                                                           bool is_signed) {
+  return join_lookup(tenant, std::move(bucket), is_signed ? LookupKind::kExpected : LookupKind::kUnknown);
+}
+
+// A lookup's lease may outlast its bucket, and the next bucket of that name is private.
+Task<Result<bool>> AccessCache::check_bucket_public(const TenantStore& store, std::string bucket) {
+  const auto access = co_await join_lookup(store.get_tenant(), bucket, LookupKind::kAdmitted);
+  if (!access.ok()) co_return convert_busy_to_unavailable(access.status());
+  if (!(*access)->is_public) co_return false;
+  TenantStore check_store = store.make_check_store();
+  const ConfigurationId id{ConfigurationKind::kAcl, std::move(bucket), (*access)->bucket_creation_time};
+  const Result<bool> is_current = co_await check_bucket_current(check_store, buckets_, id);
+  co_return is_current.ok() ? is_current : convert_busy_to_unavailable(is_current.status());
+}
+
+bool AccessCache::has_valid_lease(const Lookup& lookup) const {
+  return runtime_.now() < lookup.start_time + kBucketLeaseDuration &&
+         !runtime_.may_have_stalled_since(lookup.start_time);
+}
+
+bool AccessCache::has_recently_allowed_access(const Lookup& lookup) const {
+  if (!lookup.result || !lookup.result->ok() || runtime_.now() >= lookup.start_time + kRetentionDuration) return false;
+  return (*lookup.result)->is_public || !(*lookup.result)->cors_rules.empty();
+}
+
+Status AccessCache::start_lookup(TenantId tenant, const std::string& bucket, LookupKind kind) {
+  auto& lookups = lookups_[tenant];
+  std::erase_if(lookups, [this](const auto& entry) {
+    return !has_valid_lease(*entry.second) && !has_recently_allowed_access(*entry.second);
+  });
+  if (kind == LookupKind::kUnknown && lookups.contains(bucket)) kind = LookupKind::kExpected;
+  const auto lookup_count = std::ranges::count_if(
+      lookups, [&](const auto& entry) { return entry.second->kind == kind && has_valid_lease(*entry.second); });
+  if (kind != LookupKind::kAdmitted &&
+      lookup_count >= (kind == LookupKind::kUnknown ? kMaxUnknownLookupCount : kMaxExpectedLookupCount)) {
+    return make_busy_status("unsigned or cross-origin requests name too many buckets of the tenant",
+                            kBucketLeaseDuration);
+  }
+  const auto lookup = std::make_shared<Lookup>(Lookup{runtime_.now(), kind});
+  lookups[bucket] = lookup;
+  tasks_.spawn(run_lookup(tenant, bucket, lookup));
+  return absl::OkStatus();
+}
+
+Task<Result<std::shared_ptr<const BucketAccess>>> AccessCache::join_lookup(TenantId tenant, std::string bucket,
+                                                                           LookupKind kind) {
+  const auto& lookups = lookups_[tenant];
+  if (const auto entry = lookups.find(bucket); entry == lookups.end() || !has_valid_lease(*entry->second)) {
+    if (Status status = start_lookup(tenant, bucket, kind); !status.ok()) co_return status;
+  }
+  const std::shared_ptr<Lookup> lookup = lookups.at(bucket);
+  if (!lookup->result) {
+    const auto signal = std::make_shared<Signal>(runtime_);
+    lookup->waiters.push_back(signal);
+    co_await signal->wait();
+  }
+  if (!lookup->result->ok()) co_return lookup->result->status();
+  co_return std::shared_ptr<const BucketAccess>(lookup, &lookup->result->value());
+}
+
+Task<> AccessCache::run_lookup(TenantId tenant, std::string bucket, std::shared_ptr<Lookup> lookup) {
+  lookup->result = co_await read_access(tenant, std::move(bucket));
+  for (const std::weak_ptr<Signal>& waiter : std::exchange(lookup->waiters, {})) {
+    if (const std::shared_ptr<Signal> signal = waiter.lock()) signal->notify();
+  }
+}
+
+Task<Result<BucketAccess>> AccessCache::read_access(TenantId tenant, std::string bucket) {
+  TenantStore store = TenantStore(runtime_, objects_, tenant).make_check_store();
+  const Result<BucketIdentity> identity = co_await buckets_.find_bucket(store, bucket, BucketLookup::kFreeOfCharge);
+  if (is_missing_bucket_error(identity.status())) co_return BucketAccess{};
+  if (!identity.ok()) co_return identity.status();
+  const Result<Record> acl =
+      co_await store.read_record(make_configuration_key({ConfigurationKind::kAcl, bucket, identity->creation_time}));
+  if (!acl.ok()) co_return acl.status();
+  const Result<Record> cors =
+      co_await store.read_record(make_configuration_key({ConfigurationKind::kCors, bucket, identity->creation_time}));
+  if (!cors.ok()) co_return cors.status();
+  Result<CorsRules> rules = cors->exists ? decode_stored<CorsRules>(cors->metadata) : CorsRules();
+  if (!rules.ok()) co_return rules.status();
+  co_return BucketAccess{std::move(*rules), acl->exists, identity->creation_time};
+}
+
+}  // namespace tierq::s3

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <memory>
+
+#include "server/s3/browser/form_policy.h"
+#include "server/s3/operation.h"
+
+namespace tierq::s3 {
+
+// Whether `request` is the POST of an HTML form to a bucket.
+bool is_form_upload(const Request& request);
+
+// Presents such a request as the exchange of a PutObject, whose body is the form's file.
+class FormUpload final : public http::Exchange {
+ public:
+  // `exchange` outlives this object.
+  explicit FormUpload(http::Exchange& exchange) : exchange_(exchange) {}
+
+  // Call these three in order. The first reads the body up to the file. The second verifies the policy's signature.
+  // The third finds the file's size, and checks the policy.
+  Task<Status> read_fields(const Request& request);
+  Result<Identity> authenticate_form(Authenticator& authenticator, WallTime now) const;
+  Task<Status> open_file(TenantBudget& buffers, TenantId tenant, WallTime now);
+
+  // Turns the response of the PutObject into the one that the form asks for.
+  [[nodiscard]] Response convert_response(Response response) const;
+
+  [[nodiscard]] const http::RequestHead& get_request() const override { return head_; }
+  Task<Result<std::size_t>> read_body(std::span<char> buffer) override;
+  Task<Status> send_head(http::ResponseHead head, std::uint64_t content_length, std::string_view body_prefix) override {
+    return exchange_.send_head(std::move(head), content_length, body_prefix);
+  }
+  Task<Status> send_body(std::string_view data) override { return exchange_.send_body(data); }
+
+ private:
+  // Appends at least one byte of the body to `buffer_`.
+  Task<Status> fill_buffer();
+
+  // Removes the text up to `separator`, and that, from `buffer_`.
+  Task<Result<std::string>> read_until(std::string separator);
+
+  Task<Status> buffer_whole_file(TenantBudget& buffers, TenantId tenant);
+  Status make_put_head();
+
+  http::Exchange& exchange_;
+  std::string delimiter_;  // With the line break before it.
+  std::string bucket_path_;
+  FormFields fields_;
+  std::size_t fields_size_ = 0;
+  Bytes buffer_;
+  std::size_t buffer_offset_ = 0;      // Of the file's next byte.
+  std::uint64_t unreceived_size_ = 0;  // Of the body.
+  std::uint64_t unread_size_ = 0;      // Of the file.
+  bool is_streamed_ = false;           // The file is then assumed to be the last field.
+  TenantBudget::Grant grant_;
+  std::string target_;
+  http::RequestHead head_;
+};
+
+}  // namespace tierq::s3

@@ -1,0 +1,57 @@
+#include "server/s3/browser/unsigned_requests.h"
+
+#include <algorithm>
+#include <array>
+
+#include "server/s3/handlers.h"
+#include "server/s3/object/stored_fields.h"
+
+namespace tierq::s3 {
+namespace {
+
+constexpr auto kPublicHandlers =
+    std::to_array<OperationHandler*>({get_object, get_object_part, head_bucket, list_objects_v1, list_objects_v2});
+
+Status make_private_bucket_error() {
+  return make_error(kAccessDenied, "the request is not signed, and the bucket is not public");
+}
+
+}  // namespace
+
+Task<Status> check_preflight(const Request& request, Authenticator& authenticator, AccessCache& access,
+                             http::ResponseHead& head) {
+  constexpr ErrorType kAccessForbidden{403, "AccessForbidden"};
+  if (!request.find_field("origin") || !request.find_field("access-control-request-method"))
+    co_return make_error({400, "BadRequest"}, "OPTIONS needs Origin and Access-Control-Request-Method");
+  const Result<const Tenant*> tenant = request.get_owner_name().empty() ? authenticator.find_presigning_tenant(request)
+                                                                        : access.find_tenant(request.get_owner_name());
+  if (!tenant.ok()) co_return tenant.status();
+  if (*tenant == nullptr)
+    co_return make_error(kAccessForbidden, "a preflight must name a tenant, by a presigned URL or as /TENANT:BUCKET");
+  const auto bucket = co_await access.find_access((*tenant)->id, request.get_name().bucket, /*is_signed=*/false);
+  if (!bucket.ok()) co_return bucket.status();
+  if (add_cors_fields(head, (*bucket)->cors_rules, request)) co_return absl::OkStatus();
+  co_return make_error(kAccessForbidden, "no CORS rule of the bucket allows this origin, method and header fields");
+}
+
+// The request may wait for admission while the bucket becomes private and gets new objects. Its errors would show their
+// names too.
+Task<Result<Response>> run_anonymous_operation(Operation& operation, OperationHandler* handler) {
+  if (std::ranges::count(kPublicHandlers, handler) == 0 ||
+      std::ranges::any_of(operation.request.get_parameters(), is_override_parameter, &Parameter::name)) {
+    co_return make_error(kAccessDenied,
+                         "an unsigned request may only read and list objects, without response-* parameters");
+  }
+  const std::string& bucket = operation.get_name().bucket;
+  const auto access = co_await operation.access.find_access(operation.identity.tenant, bucket, /*is_signed=*/false);
+  if (!access.ok()) co_return access.status();
+  if (!(*access)->is_public) co_return make_private_bucket_error();
+  Result<Response> response = co_await handler(operation);
+  if (is_busy(response.status())) co_return response;
+  const Result<bool> is_public = co_await operation.access.check_bucket_public(operation.store, bucket);
+  if (!is_public.ok()) co_return is_public.status();
+  if (!*is_public) co_return make_private_bucket_error();
+  co_return response;
+}
+
+}  // namespace tierq::s3

@@ -1,0 +1,33 @@
+#include "server/s3/bucket/configuration.h"
+
+#include "net/http/text.h"
+#include "server/s3/request/error.h"
+
+namespace tierq::s3 {
+
+Bytes make_configuration_key(const ConfigurationId& id) {
+  return fmt::format("{}{}/{}/{}", kConfigurationKeyPrefix, id.bucket, id.bucket_creation_time.count(),
+                     static_cast<char>(id.kind));
+}
+
+Result<ConfigurationId> parse_configuration_key(std::string_view key) {
+  key.remove_prefix(kConfigurationKeyPrefix.size());
+  const std::string_view bucket = http::consume_token(key, '/');
+  const std::optional<std::uint64_t> time = http::parse_unsigned(http::consume_token(key, '/'));
+  if (!time || key.size() != 1) return absl::DataLossError("a stored configuration key is malformed");
+  return ConfigurationId{static_cast<ConfigurationKind>(key.front()), std::string(bucket),
+                         Duration(static_cast<Duration::rep>(*time))};
+}
+
+Status check_upgrade_finalized(const TenantStore& store, std::string_view feature) {
+  if (store.is_upgrade_finalized()) return absl::OkStatus();
+  return make_error(kNotImplemented, fmt::format("{} can be stored only after `tierq upgrade finalize`", feature));
+}
+
+Task<Result<bool>> check_bucket_current(TenantStore& store, BucketCache& buckets, ConfigurationId id) {
+  const Result<BucketIdentity> bucket = co_await buckets.find_bucket(store, id.bucket, BucketLookup::kFreeOfCharge);
+  if (!bucket.ok() && !is_missing_bucket_error(bucket.status())) co_return bucket.status();
+  co_return bucket.ok() && bucket->creation_time == id.bucket_creation_time;
+}
+
+}  // namespace tierq::s3

@@ -1,0 +1,207 @@
+#include "server/s3/bucket/lifecycle_runner.h"
+
+#include "server/s3/multipart/upload_closer.h"
+#include "server/s3/request/error.h"
+#include "server/s3/s3_limits.h"
+
+namespace tierq::s3 {
+namespace {
+
+// Also the time without progress after which another gateway continues a pass.
+constexpr Duration kPollInterval = 30min;
+
+// Between the listings of two tenants' configurations.
+constexpr Duration kListingDelay = 1s;
+
+// A pass evaluates the rules at the wall time, but that advances at most this many times as fast as a monotonic clock.
+// So a wall clock that jumps ahead expires nothing at once, and the time catches up after an outage.
+constexpr int kMaxClockRate = 2;
+
+}  // namespace
+
+// Stops with kAlreadyExists once the rules' key has another version, or their bucket is deleted.
+class LifecycleRunner::Pass {
+ public:
+  Pass(LifecycleRunner& runner, TenantStore& store, ConfigurationId id, Lifecycle lifecycle, Version version)
+      : runner_(runner), store_(store), id_(std::move(id)), lifecycle_(std::move(lifecycle)), version_(version) {}
+
+  Task<Status> run_steps(LifecycleCursor cursor) {
+    Status status = co_await store_cursor(cursor);
+    while (status.ok() && cursor.step < 2 * lifecycle_.rules.size()) {
+      const Result<std::optional<Bytes>> next_key = co_await visit_page(cursor);
+      if (!next_key.ok()) co_return next_key.status();
+      cursor = next_key->has_value() ? LifecycleCursor{cursor.step, **next_key} : LifecycleCursor{cursor.step + 1};
+      if (next_key->has_value()) status = co_await store_cursor(cursor);
+    }
+    co_return status.ok() ? co_await store_cursor(std::nullopt) : status;
+  }
+
+ private:
+  Task<Status> store_cursor(std::optional<LifecycleCursor> cursor) {
+    lifecycle_.cursor = std::move(cursor);
+    const auto writer = co_await store_.write_bytes(make_configuration_key(id_), {}, version_);
+    if (!writer.ok()) co_return writer.status();
+    version_ = (*writer)->get_version();
+    co_return co_await store_.commit_object(**writer, encode_stored(lifecycle_));
+  }
+
+  // Call after the listing, so that a listed key is not that of a later bucket.
+  Task<Status> check_rules_current() {
+    const Result<Record> record = co_await store_.read_record(make_configuration_key(id_));
+    if (!record.ok()) co_return record.status();
+    const Result<bool> has_bucket = co_await check_bucket_current(store_, runner_.buckets_, id_);
+    if (!has_bucket.ok()) co_return has_bucket.status();
+    co_return *has_bucket && record->version == version_ ? absl::OkStatus()
+                                                         : absl::AlreadyExistsError("the lifecycle rules have changed");
+  }
+
+  // Yields the start of the step's next page.
+  Task<Result<std::optional<Bytes>>> visit_page(LifecycleCursor cursor) {
+    const LifecycleRule& rule = lifecycle_.rules[cursor.step / 2];
+    const bool has_uploads = cursor.step % 2 == 1;
+    const bool has_action =
+        has_uploads ? rule.abort_days.has_value()
+                    : rule.expiration_days || (rule.expiration_date && *rule.expiration_date <= lifecycle_.rule_time);
+    if (!rule.is_enabled || !has_action) co_return std::optional<Bytes>();
+    const Bytes prefix =
+        has_uploads ? make_upload_key_prefix(id_.bucket) + rule.prefix : make_object_key({id_.bucket, rule.prefix});
+    Result<ListPage> page =
+        co_await store_.list_objects({std::max(prefix, cursor.next_key), get_prefix_end(prefix)}, kMaxListSize);
+    if (!page.ok()) co_return page.status();
+    for (const KeyedRecord& entry : page->objects) {
+      const Status status = co_await (has_uploads ? expire_upload(rule, entry) : expire_object(rule, entry));
+      if (!status.ok()) co_return status;
+    }
+    co_return std::move(page->next_key);
+  }
+
+  // The delete is conditional on the listed version, so it never removes a newer object.
+  Task<Status> expire_object(const LifecycleRule& rule, const KeyedRecord& entry) {
+    const Result<ObjectMetadata> object = decode_stored<ObjectMetadata>(entry.record.metadata);
+    if (!object.ok() || !rule.is_object_expired(*object, lifecycle_.rule_time)) co_return absl::OkStatus();
+    if (Status status = co_await check_rules_current(); !status.ok()) co_return status;
+    const Status status =
+        co_await runner_.collector_.delete_object_version(store_, parse_object_key(entry.key), entry.record);
+    co_return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
+  }
+
+  Task<Status> expire_upload(const LifecycleRule& rule, const KeyedRecord& entry) {
+    const Result<UploadKey> key = parse_upload_key(entry.key);
+    const Result<UploadMetadata> upload = decode_upload_metadata(entry.record.metadata);
+    if (!key.ok() || !upload.ok() || !rule.is_upload_expired(upload->creation_time, lifecycle_.rule_time))
+      co_return absl::OkStatus();
+    if (Status status = co_await check_rules_current(); !status.ok()) co_return status;
+    co_return (co_await runner_.collector_.abort_upload(store_, runner_.buckets_, key->name, key->upload_id)).status();
+  }
+
+  LifecycleRunner& runner_;
+  TenantStore& store_;
+  ConfigurationId id_;
+  Lifecycle lifecycle_;
+  Version version_;
+};
+
+LifecycleRunner::LifecycleRunner(Runtime& runtime, ObjectService& objects, BucketCache& buckets,
+                                 PartCollector& collector, PartCollector::TenantLister list_tenants)
+    : runtime_(runtime), objects_(objects), buckets_(buckets), collector_(collector) {
+  if (list_tenants) tasks_.spawn(schedule_listings(std::move(list_tenants)));
+}
+
+void LifecycleRunner::schedule_pass(TenantId tenant, const Bytes& key, Version version) {
+  start_tenant(tenant).observations[key].own_version = version;
+}
+
+LifecycleRunner::TenantState& LifecycleRunner::start_tenant(TenantId tenant) {
+  const auto [entry, is_new] = tenants_.try_emplace(tenant, runtime_);
+  if (is_new) tasks_.spawn(run_tenant(tenant, entry->second));
+  entry->second.changed.notify();
+  return entry->second;
+}
+
+Task<> LifecycleRunner::schedule_listings(PartCollector::TenantLister list_tenants) {
+  for (Duration delay = kPollInterval;; delay = kFullSweepInterval) {
+    co_await sleep_for(runtime_, delay);
+    if (!objects_.is_upgrade_finalized()) continue;
+    for (const TenantId tenant : list_tenants()) {
+      start_tenant(tenant).needs_listing = true;
+      co_await sleep_for(runtime_, kListingDelay);
+    }
+  }
+}
+
+Task<> LifecycleRunner::run_tenant(TenantId tenant, TenantState& state) {
+  // Returns whether the work is obsolete. kPermissionDenied means that the tenant was removed.
+  const auto report_status = [&](const Status& status) {
+    const bool is_obsolete = absl::IsNotFound(status) || absl::IsPermissionDenied(status);
+    if (!status.ok() && !is_obsolete && !absl::IsAlreadyExists(status))
+      runtime_.get_logger().warn("applying the lifecycle rules of tenant {} failed: {}", tenant, status.ToString());
+    return is_obsolete;
+  };
+  do {
+    co_await state.changed.wait_until(runtime_.now() + kPollInterval);
+    TenantStore store(runtime_, objects_, tenant);
+    store.set_must_wait();
+    if (state.needs_listing) {
+      const Status status = co_await list_configurations(store, state);
+      state.needs_listing = !report_status(status) && !status.ok();
+    }
+    for (auto entry = state.observations.begin(); entry != state.observations.end();) {
+      const Version own_version = entry->second.own_version;
+      const bool is_obsolete = report_status(co_await visit_rules(store, entry->first, entry->second));
+      entry =
+          is_obsolete && entry->second.own_version == own_version ? state.observations.erase(entry) : std::next(entry);
+    }
+  } while (state.needs_listing || !state.observations.empty());
+  tenants_.erase(tenant);
+}
+
+Task<Status> LifecycleRunner::list_configurations(TenantStore& store, TenantState& state) {
+  for (std::optional<Bytes> begin = Bytes(kConfigurationKeyPrefix); begin;) {
+    Result<ListPage> page =
+        co_await store.list_objects({*begin, get_prefix_end(kConfigurationKeyPrefix)}, kMaxListSize);
+    if (!page.ok()) co_return page.status();
+    for (const KeyedRecord& entry : page->objects) {
+      const Result<ConfigurationId> id = parse_configuration_key(entry.key);
+      if (!id.ok()) co_return id.status();
+      const Result<bool> has_bucket = co_await check_bucket_current(store, buckets_, *id);
+      if (!has_bucket.ok()) co_return has_bucket.status();
+      if (!*has_bucket) {
+        if (Status status = co_await store.delete_object(entry.key); !status.ok()) co_return status;
+      } else if (id->kind == ConfigurationKind::kLifecycle) {
+        state.observations.try_emplace(entry.key);
+      }
+    }
+    begin = std::move(page->next_key);
+  }
+  co_return absl::OkStatus();
+}
+
+Task<Status> LifecycleRunner::visit_rules(TenantStore& store, Bytes key, Observation& observation) {
+  const Result<Record> record = co_await store.read_record(key);
+  if (!record.ok()) co_return record.status();
+  if (!record->exists) co_return absl::NotFoundError("the rules were deleted");
+  Result<Lifecycle> lifecycle = decode_stored<Lifecycle>(record->metadata);
+  const Result<ConfigurationId> id = parse_configuration_key(key);
+  if (!lifecycle.ok() || !id.ok()) co_return id.ok() ? lifecycle.status() : id.status();
+  const TimePoint now = runtime_.now();
+  if (std::exchange(observation.version, record->version) != record->version) observation.version_first_seen = now;
+  if (std::exchange(observation.rule_time, lifecycle->rule_time) != lifecycle->rule_time)
+    observation.rule_time_first_seen = now;
+  const Duration delay = lifecycle->cursor ? kPollInterval : kLifecycleInterval;
+  if (record->version != observation.own_version && now < observation.version_first_seen + delay)
+    co_return absl::OkStatus();
+
+  const Result<bool> has_bucket = co_await check_bucket_current(store, buckets_, *id);
+  if (!has_bucket.value_or(false))
+    co_return has_bucket.ok() ? absl::NotFoundError("the bucket was deleted") : has_bucket.status();
+  if (!lifecycle->cursor) {
+    lifecycle->rule_time =
+        std::min<Duration>(runtime_.get_wall_time().time_since_epoch(),
+                           lifecycle->rule_time + (kMaxClockRate * (now - observation.rule_time_first_seen)));
+  }
+  LifecycleCursor cursor = lifecycle->cursor.value_or(LifecycleCursor());
+  Pass pass(*this, store, *id, std::move(*lifecycle), record->version);
+  co_return co_await pass.run_steps(std::move(cursor));
+}
+
+}  // namespace tierq::s3

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+
+#include "server/s3/bucket/configuration.h"
+#include "server/s3/bucket/lifecycle.h"
+#include "server/s3/multipart/part_collector.h"
+
+namespace tierq::s3 {
+
+// From the end of one pass over a bucket's rules to the start of the next, at least.
+inline constexpr Duration kLifecycleInterval = 6h;
+
+// Applies lifecycle rules, and deletes the configurations of deleted buckets. Every gateway thread watches the rules of
+// all tenants, and claims a pass by a conditional write of their key. docs/s3-format.md has the steps.
+class LifecycleRunner {
+ public:
+  // `list_tenants` may be empty.
+  LifecycleRunner(Runtime& runtime, ObjectService& objects, BucketCache& buckets, PartCollector& collector,
+                  PartCollector::TenantLister list_tenants);
+
+  // Call after storing new rules at `key`. Their first pass then starts at once.
+  void schedule_pass(TenantId tenant, const Bytes& key, Version version);
+
+ private:
+  // What this thread has seen of one key, on its monotonic clock.
+  struct Observation {
+    Version version;
+    TimePoint version_first_seen;
+    Duration rule_time{};
+    TimePoint rule_time_first_seen;
+    Version own_version;  // Needs no wait for another gateway's pass.
+  };
+
+  struct TenantState {
+    explicit TenantState(Runtime& runtime) : changed(runtime) {}
+
+    bool needs_listing = false;
+    std::map<Bytes, Observation> observations;
+    Signal changed;
+  };
+
+  class Pass;
+
+  TenantState& start_tenant(TenantId tenant);
+  Task<> schedule_listings(PartCollector::TenantLister list_tenants);
+  Task<> run_tenant(TenantId tenant, TenantState& state);
+  Task<Status> list_configurations(TenantStore& store, TenantState& state);
+
+  // Fails with kNotFound if the rules or their bucket no longer exist.
+  Task<Status> visit_rules(TenantStore& store, Bytes key, Observation& observation);
+
+  Runtime& runtime_;
+  ObjectService& objects_;
+  BucketCache& buckets_;
+  PartCollector& collector_;
+  std::map<TenantId, TenantState> tenants_;  // Each has a task, so that a throttled tenant does not delay the others.
+  TaskScope tasks_;
+};
+
+}  // namespace tierq::s3

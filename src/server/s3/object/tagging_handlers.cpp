@@ -1,0 +1,54 @@
+#include "server/s3/bucket/configuration.h"
+#include "server/s3/handlers.h"
+#include "server/s3/object/conflict_backoff.h"
+#include "server/s3/object/tags.h"
+
+namespace tierq::s3 {
+namespace {
+
+// A record names the shards of its own version, so other metadata needs a new write of the key's content. That of a
+// multipart object is only its manifest. Fails with kAlreadyExists or kAborted if another write replaces the object.
+Task<Status> try_replace_tags(Operation& operation, const TagSet& tags) {
+  TenantStore& store = operation.store;
+  const Bytes key = make_object_key(operation.get_name());
+  auto opened = co_await store.open_object(key);
+  if (!opened.ok()) co_return co_await operation.translate_lookup_error(opened.status(), operation.get_name());
+  const std::shared_ptr<ObjectReader> reader = std::move(*opened);
+  Result<ObjectMetadata> metadata = decode_stored<ObjectMetadata>(reader->get_record().metadata);
+  if (!metadata.ok()) co_return metadata.status();
+  // The lookup was free, and the request must have a price.
+  if (encode_stored(get_object_tags(metadata->fields)) == encode_stored(tags))
+    co_return co_await operation.translate_lookup_error((co_await store.head_object(key)).status(),
+                                                        operation.get_name());
+  set_object_tags(metadata->fields, tags);
+  // A completion in progress would take this write for a later completion, and drop its own manifest.
+  std::erase_if(metadata->fields, [](const Parameter& field) { return field.name == kUnconditionalField; });
+  co_return co_await store.replace_metadata(key, reader, encode_stored(*metadata));
+}
+
+Task<Status> replace_tags(Operation& operation, TagSet tags) {
+  ConflictBackoff backoff(operation.store.get_runtime());
+  while (true) {
+    Status status = co_await try_replace_tags(operation, tags);
+    if (!absl::IsAlreadyExists(status) && !absl::IsAborted(status)) co_return status;
+    if (status = co_await backoff.wait_for_retry(); !status.ok()) co_return status;
+  }
+}
+
+}  // namespace
+
+Task<Result<Response>> put_object_tagging(Operation& operation) {
+  if (Status status = check_upgrade_finalized(operation.store, "tags"); !status.ok()) co_return status;
+  const Result<Bytes> body = co_await operation.read_small_body(parse_checksum_request(operation.request));
+  Result<TagSet> tags = body.ok() ? parse_tagging_document(*body, kMaxObjectTagCount) : body.status();
+  if (!tags.ok()) co_return tags.status();
+  if (Status status = co_await replace_tags(operation, std::move(*tags)); !status.ok()) co_return status;
+  co_return Response{};
+}
+
+Task<Result<Response>> delete_object_tagging(Operation& operation) {
+  if (Status status = co_await replace_tags(operation, {}); !status.ok()) co_return status;
+  co_return Response{.head = {.status = 204}};
+}
+
+}  // namespace tierq::s3

@@ -1,0 +1,186 @@
+#include "server/s3/browser/form_call.h"
+#include "server/s3/race_fixture.h"
+
+namespace tierq::s3 {
+namespace {
+
+constexpr const char* kCorsBody =
+    "<CORSConfiguration><CORSRule><AllowedOrigin>https://*.example.org</AllowedOrigin><AllowedMethod>PUT"
+    "</AllowedMethod><AllowedMethod>GET</AllowedMethod><AllowedHeader>content-*</AllowedHeader></CORSRule>"
+    "</CORSConfiguration>";
+
+class BrowserTest : public testing::Test, public RaceFixture {
+ protected:
+  static Call make_unsigned_call(std::string method, std::string target, Fields fields = {}) {
+    return {std::move(method), std::move(target), "", std::move(fields), ""};
+  }
+
+  std::string run_preflight(std::string target, const char* origin, const char* method, const char* headers) {
+    const Fields fields{
+        {"origin", origin}, {"access-control-request-method", method}, {"access-control-request-headers", headers}};
+    return run_call(make_unsigned_call("OPTIONS", std::move(target), fields), 1).get_outcome();
+  }
+
+  std::string put_acl(const char* acl) { return get_outcome({"PUT", "/bucket?acl=", "", {{"x-amz-acl", acl}}}); }
+
+  void make_bucket_public() {
+    get_first_policy().classes.push_back({.name = "anonymous", .limit = ClassRate{100}});
+    ASSERT_EQ(put_acl("public-read"), "200");
+  }
+
+  Call make_form(Fields fields, const Bytes& file, const std::string& conditions = "", const std::string& suffix = "") {
+    fields.emplace("key", "in/${filename}");
+    return make_form_call(*this, std::move(fields), file,
+                          R"({"bucket":"bucket"},["starts-with","$key","in/"])" + conditions, suffix);
+  }
+};
+
+TEST_F(BrowserTest, CorsRulesDecidePreflightsAndResponses) {
+  const char* origin = "https://app.example.org";
+  EXPECT_EQ(run_preflight("/first:bucket/key", origin, "PUT", ""), "AccessForbidden");
+  ASSERT_EQ(get_outcome({"PUT", "/bucket?cors=", kCorsBody}), "200");
+  EXPECT_EQ(run_preflight("/first:bucket/key", origin, "PUT", "Content-Type"), "200");
+  EXPECT_EQ(run_preflight("/bucket/key?AWSAccessKeyId=first", origin, "PUT", ""), "200");
+  EXPECT_EQ(run_preflight("/bucket/key?AWSAccessKeyId=second", origin, "PUT", ""), "AccessForbidden");
+  EXPECT_EQ(run_preflight("/bucket/key", origin, "PUT", ""), "AccessForbidden");
+  EXPECT_EQ(run_preflight("/first:bucket/key", origin, "DELETE", ""), "AccessForbidden");
+  EXPECT_EQ(run_preflight("/first:bucket/key", origin, "PUT", "content-type, other"), "AccessForbidden");
+  EXPECT_EQ(run_preflight("/first:bucket/key", "https://example.org", "PUT", ""), "AccessForbidden");
+  EXPECT_EQ(run_call({"GET", "/bucket/missing", "", {{"origin", origin}}}).fields["access-control-allow-origin"],
+            origin);
+  ASSERT_EQ(get_outcome({"DELETE", "/bucket?cors="}), "204");
+  EXPECT_EQ(run_preflight("/first:bucket/key", origin, "PUT", ""), "AccessForbidden");
+  EXPECT_EQ(get_outcome({"PUT", "/bucket?cors=", "<CORSConfiguration/>"}), "MalformedXML");
+  Bytes oversized = kCorsBody;
+  oversized.insert(oversized.find("https"), 20'000, 'x');
+  EXPECT_EQ(get_outcome({"PUT", "/bucket?cors=", oversized}), "InvalidRequest");
+}
+
+TEST_F(BrowserTest, UnsignedRequestsCauseABoundedNumberOfLookups) {
+  make_bucket_public();
+  for (int index = 0; index < 100; ++index)
+    start_call(make_unsigned_call("GET", fmt::format("/first:b{}/key", index)), 0);
+  simulator.run_for(1s);
+  EXPECT_EQ(std::ranges::count(outcomes, "AccessDenied"), 16);
+  EXPECT_EQ(std::ranges::count(outcomes, "SlowDown"), 84);
+}
+
+TEST_F(BrowserTest, RequestsForOtherNamesDoNotBlockAPublicBucketInUse) {
+  make_bucket_public();
+  const Call listing = make_unsigned_call("GET", "/first:bucket");
+  ASSERT_EQ(get_outcome(listing), "200");
+  simulator.run_for(1s);
+  for (int index = 0; index < 100; ++index) start_call(make_unsigned_call("GET", fmt::format("/first:b{}", index)), 0);
+  simulator.run_for(10ms);
+  EXPECT_EQ(get_outcome(listing), "200");
+}
+
+TEST_F(BrowserTest, SignedCrossOriginRequestsCauseABoundedNumberOfLookups) {
+  for (int index = 0; index < 100; ++index)
+    start_call({"GET", fmt::format("/b{}/key", index), "", {{"origin", "https://example.org"}}}, 0);
+  simulator.run_for(1s);
+  EXPECT_EQ(std::ranges::count(outcomes, "NoSuchBucket"), 64);
+  EXPECT_EQ(std::ranges::count(outcomes, "SlowDown"), 36);
+}
+
+TEST_F(BrowserTest, TheSuccessorOfAPublicBucketIsPrivateAtOnce) {
+  make_bucket_public();
+  start_call({"DELETE", "/bucket"}, 0);
+  simulator.run_for(kBucketLeaseDuration - 20ms);
+  ASSERT_EQ(run_call(make_unsigned_call("GET", "/first:bucket"), 1).status, 200);
+  ASSERT_TRUE(simulator.run_until([&] { return outcomes.back() == "204"; }, 1s));
+  ASSERT_EQ(get_outcome({"PUT", "/bucket"}), "200");
+  ASSERT_EQ(get_outcome({"PUT", "/bucket/secret", "data"}), "200");
+  EXPECT_EQ(run_call(make_unsigned_call("GET", "/first:bucket/secret"), 1).get_outcome(), "AccessDenied");
+}
+
+TEST_F(BrowserTest, AGatewayThatHasMissedTheFinalizationStillMakesABucketPrivate) {
+  make_bucket_public();
+  store.is_finalized = false;
+  EXPECT_EQ(put_acl("public-read"), "NotImplemented");
+  EXPECT_EQ(get_outcome({"PUT", "/bucket?cors=", kCorsBody}), "NotImplemented");
+  ASSERT_EQ(put_acl("private"), "200");
+  EXPECT_EQ(count_keys("c"), 0);
+}
+
+TEST_F(BrowserTest, AFormWritesOnlyToTheBucketThatItsPolicyWasCheckedAgainst) {
+  Call call = make_form_call(*this, {{"key", "key"}}, "data", R"(["starts-with","$bucket","first"],{"key":"key"})");
+  call.target = "/first:first:bucket";
+  EXPECT_EQ(get_outcome(call), "InvalidBucketName");
+  EXPECT_EQ(count_keys("o"), 0);
+}
+
+TEST_F(BrowserTest, OnlyAPublicBucketServesAnonymousReads) {
+  run_call({"PUT", "/bucket/key", "data"});
+  const Call read = make_unsigned_call("GET", "/first:bucket/key");
+  EXPECT_EQ(get_outcome(read), "AccessDenied");
+  EXPECT_EQ(put_acl("public-read"), "AccessDenied");  // The tenant lacks the class.
+  make_bucket_public();
+  EXPECT_EQ(run_call(read, 1).body, "data");
+  EXPECT_EQ(run_call(make_unsigned_call("GET", "/first:bucket")).get_value("//Key"), "key");
+  for (const auto& [target, method] : Fields{{"/first:bucket/new", "PUT"},
+                                             {"/first:bucket/key", "DELETE"},
+                                             {"/first:", "GET"},
+                                             {"/bucket/key", "GET"},
+                                             {"/second:bucket/key", "GET"},
+                                             {"/first:bucket?uploads=", "GET"},
+                                             {"/first:bucket/key?response-content-type=a", "GET"}}) {
+    EXPECT_EQ(get_outcome(make_unsigned_call(method, target)), "AccessDenied") << target;
+  }
+  EXPECT_EQ(get_outcome({"GET", "/first%3Abucket/key", "", {}, "second"}), "AccessDenied");
+  ASSERT_EQ(put_acl("private"), "200");
+  EXPECT_EQ(run_call(read, 1).get_outcome(), "AccessDenied");
+}
+
+TEST_F(BrowserTest, ADelayedAnonymousReadSeesNoObjectOfThePrivateBucket) {
+  make_bucket_public();
+  store.get_delay = [](Step step, const Bytes& key) {
+    return step == Step::kOpen && key == "obucket/secret" ? 2000ms : 1ms;
+  };
+  start_call(make_unsigned_call("GET", "/first:bucket/secret"), 1);
+  simulator.run_for(100ms);
+  ASSERT_EQ(put_acl("private"), "200");
+  run_call({"PUT", "/bucket/secret", "data"});
+  simulator.run_for(5s);
+  EXPECT_EQ(outcomes.back(), "AccessDenied");
+}
+
+TEST_F(BrowserTest, AFormStoresItsFile) {
+  for (const std::size_t size : {std::uint64_t{0}, std::uint64_t{100'000}, (5 * kMiB) + 1}) {
+    const Bytes file = make_random_bytes(size);
+    ASSERT_EQ(get_outcome(make_form({{"Content-Type", "a/b"}}, file, R"(,{"content-type":"a/b"})")), "204");
+    Reply reply = run_call({"GET", "/bucket/in/a%3Bb"});
+    EXPECT_TRUE(reply.body == file) << size;
+    EXPECT_EQ(reply.fields["content-type"], "a/b");
+  }
+}
+
+TEST_F(BrowserTest, AFieldAfterTheFileIsNeverStored) {
+  const std::string submit = "--Boundary\r\nContent-Disposition: form-data; name=\"submit\"\r\n\r\nGo\r\n";
+  ASSERT_EQ(get_outcome(make_form({}, "data", "", submit)), "204");
+  const Reply reply = run_call(make_form({}, make_random_bytes(5 * kMiB), "", submit));
+  EXPECT_EQ(reply.status, 400);
+  EXPECT_THAT(reply.body, testing::HasSubstr("last field"));
+  EXPECT_EQ(run_call({"GET", "/bucket/in/a%3Bb"}).body, "data");
+}
+
+TEST_F(BrowserTest, AFormMustMeetItsPolicyAndItsKeysScope) {
+  add_key("reader", {.is_read_only = true});
+  add_key("bound", {.bucket = "bucket", .prefix = "in/other/"});
+  EXPECT_EQ(get_outcome(make_form({{"AWSAccessKeyId", "reader"}}, "data")), "AccessDenied");
+  EXPECT_EQ(get_outcome(make_form({{"AWSAccessKeyId", "bound"}}, "data")), "AccessDenied");
+  EXPECT_EQ(get_outcome(make_form({{"key", "out"}}, "data")), "AccessDenied");
+  EXPECT_EQ(get_outcome(make_form({{"x-amz-meta-a", "b"}}, "data")), "AccessDenied");
+  EXPECT_EQ(get_outcome(make_form({{"signature", "AAAA"}}, "data")), "SignatureDoesNotMatch");
+  EXPECT_EQ(get_outcome(make_form({}, "data", R"(,["content-length-range",0,3])")), "EntityTooLarge");
+  EXPECT_EQ(get_outcome(make_form({}, "data", R"(,["content-length-range",5,9])")), "EntityTooSmall");
+  EXPECT_EQ(get_outcome(make_form({}, "data", R"(,["unknown","$key","a"])")), "InvalidPolicyDocument");
+  EXPECT_EQ(get_outcome(make_form({{"x-ignore-a", Bytes(30'000, 'x')}}, "data")), "MaxPostPreDataLengthExceededError");
+  const Call expired = make_form({}, "data");
+  simulator.run_for(1h);
+  EXPECT_EQ(get_outcome(expired), "AccessDenied");
+  EXPECT_EQ(count_keys("o"), 0);
+}
+
+}  // namespace
+}  // namespace tierq::s3

@@ -1,0 +1,145 @@
+#include "server/s3/race_fixture.h"
+
+namespace tierq::s3 {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr const char* kOneDay = "<Expiration><Days>1</Days></Expiration>";
+constexpr const char* kPastDate = "<Expiration><Date>2000-01-01T00:00:00Z</Date></Expiration>";
+
+Call make_rule_call(const std::string& elements, const char* state = "Enabled") {
+  return {"PUT", "/bucket?lifecycle=",
+          fmt::format("<LifecycleConfiguration><Rule><Status>{}</Status>{}</Rule></LifecycleConfiguration>", state,
+                      elements)};
+}
+
+class LifecycleTest : public testing::Test, public RaceFixture {
+ protected:
+  void put_rule(const std::string& filter, const std::string& action) {
+    ASSERT_EQ(get_outcome(make_rule_call("<Filter>" + filter + "</Filter>" + action)), "200");
+  }
+
+  void put_objects(int count) {
+    for (int index = 0; index < count; ++index) run_call({"PUT", fmt::format("/bucket/{}", index), "old"});
+  }
+
+  std::vector<std::string> list_keys() { return run_call({"GET", "/bucket"}).get_values("//Key"); }
+};
+
+TEST_F(LifecycleTest, ExpiresOldObjectsAndUploadsWithThePrefixAfterRestarts) {
+  put_rule("<Prefix>tmp/</Prefix>", std::string(kOneDay) +
+                                        "<AbortIncompleteMultipartUpload><DaysAfterInitiation>1</DaysAfterInitiation></"
+                                        "AbortIncompleteMultipartUpload>");
+  for (const char* path : {"/bucket/tmp/a", "/bucket/tmp/renewed", "/bucket/tmp0"}) {
+    run_call({"PUT", path, "data"});
+    simulator.run_task(create_upload(path));
+  }
+  upload_multipart_object("/bucket/tmp/parts", {"data"});
+  restart_gateway(0);
+  restart_gateway(1);
+  simulator.run_for(23h);
+  EXPECT_EQ(count_keys("o") + count_keys("u"), 7);
+  for (int round = 0; round < 3; ++round) {
+    run_call({"PUT", "/bucket/tmp/renewed", "data"});
+    simulator.run_for(12h);
+  }
+  EXPECT_THAT(list_keys(), ElementsAre("tmp/renewed", "tmp0"));
+  EXPECT_THAT(run_call({"GET", "/bucket?uploads="}).get_values("//Key"), ElementsAre("tmp0"));
+  EXPECT_EQ(count_keys("p"), 0);
+}
+
+TEST_F(LifecycleTest, AppliesEveryConditionOfAnEnabledRule) {
+  run_call({"PUT", "/bucket/match", "data", {{"x-amz-tagging", "a=1&b=2"}}});
+  run_call({"PUT", "/bucket/small", "", {{"x-amz-tagging", "a=1"}}});
+  run_call({"PUT", "/bucket/tag", "data", {{"x-amz-tagging", "a=2"}}});
+  ASSERT_EQ(get_outcome(make_rule_call(std::string("<Filter/>") + kPastDate, "Disabled")), "200");
+  simulator.run_for(1s);
+  put_rule("<And><Tag><Key>a</Key><Value>1</Value></Tag><ObjectSizeGreaterThan>0</ObjectSizeGreaterThan></And>",
+           kPastDate);
+  simulator.run_for(1s);
+  EXPECT_THAT(list_keys(), ElementsAre("small", "tag"));
+  EXPECT_EQ(run_call({"GET", "/bucket?lifecycle="}).get_value("//Filter/And/Tag/Key"), "a");
+}
+
+TEST_F(LifecycleTest, APrefixOfWhitespaceIsNotEmpty) {
+  for (const char* path : {"/bucket/%20a", "/bucket/b"}) run_call({"PUT", path, "data"});
+  put_rule("<Prefix> </Prefix>", kPastDate);
+  simulator.run_for(1s);
+  EXPECT_THAT(list_keys(), ElementsAre("b"));
+}
+
+TEST_F(LifecycleTest, NeverRemovesANewerObject) {
+  put_objects(1);
+  put_rule("", kOneDay);
+  bool is_deleting = false;
+  store.get_delay = [&](Step step, const Bytes& /*key*/) {
+    is_deleting |= step == Step::kDelete;
+    return step == Step::kDelete ? 1000ms : 1ms;
+  };
+  ASSERT_TRUE(simulator.run_until([&] { return is_deleting; }, 72h));
+  run_call({"PUT", "/bucket/0", "new"});
+  simulator.run_for(23h);
+  EXPECT_EQ(run_call({"GET", "/bucket/0"}).body, "new");
+}
+
+TEST_F(LifecycleTest, AWallClockThatJumpsAheadExpiresNothing) {
+  put_objects(1);
+  put_rule("", "<Expiration><Days>30</Days></Expiration>");
+  runtime.set_wall_clock_skew(1000 * 24h);
+  simulator.run_for(72h);
+  EXPECT_EQ(count_keys("o"), 1);
+}
+
+TEST_F(LifecycleTest, APassStopsWhenItsRulesAreDeleted) {
+  put_objects(20);
+  put_rule("", kPastDate);
+  ASSERT_TRUE(simulator.run_until([&] { return count_keys("o") < 20; }, 1s));
+  ASSERT_EQ(run_call({"DELETE", "/bucket?lifecycle="}, 1).status, 204);
+  const std::size_t object_count = count_keys("o");
+  simulator.run_for(24h);
+  EXPECT_GE(count_keys("o") + 1, object_count);
+  EXPECT_EQ(get_outcome({"GET", "/bucket?lifecycle="}), "NoSuchLifecycleConfiguration");
+}
+
+TEST_F(LifecycleTest, AnotherGatewayFinishesAPassThroughFaults) {
+  put_objects(20);
+  put_rule("", kPastDate);
+  ASSERT_TRUE(simulator.run_until([&] { return count_keys("o") < 12; }, 1s));
+  restart_gateway(0);
+  int step_count = 0;
+  store.get_fault = [&](Step /*step*/, const Bytes& /*key*/) {
+    return ++step_count % 23 == 0 ? absl::UnavailableError("") : absl::OkStatus();
+  };
+  simulator.run_for(kLifecycleInterval - 1h);
+  EXPECT_EQ(count_keys("o"), 0);
+}
+
+TEST_F(LifecycleTest, TheRulesOfADeletedBucketSpareItsSuccessor) {
+  put_rule("", kPastDate);
+  ASSERT_EQ(get_outcome({"DELETE", "/bucket"}), "204");
+  run_call({"PUT", "/bucket"});
+  put_objects(1);
+  simulator.run_for(24h);
+  EXPECT_EQ(count_keys("o"), 1);
+}
+
+TEST_F(LifecycleTest, RefusesWhatItWouldNotDo) {
+  const std::string action = kOneDay;
+  for (const auto& [elements, outcome] :
+       Fields{{action, "MalformedXML"},
+              {"<Filter><Prefx>a</Prefx></Filter>" + action, "MalformedXML"},
+              {"<Filter>a</Filter>" + action, "MalformedXML"},
+              {"<Filter/>", "InvalidRequest"},
+              {"<Filter/><Expiration><Days>0</Days></Expiration>", "InvalidArgument"},
+              {"<Filter/><Expiration><Date>2000-01-01T01:00:00Z</Date></Expiration>", "InvalidArgument"},
+              {"<Filter/><Transition><Days>1</Days></Transition>" + action, "NotImplemented"}}) {
+    EXPECT_EQ(get_outcome(make_rule_call(elements)), outcome) << elements;
+  }
+  store.is_finalized = false;
+  EXPECT_EQ(get_outcome(make_rule_call("<Filter/>" + action)), "NotImplemented");
+  EXPECT_EQ(count_keys("c"), 0);
+}
+
+}  // namespace
+}  // namespace tierq::s3
