@@ -17,7 +17,7 @@ constexpr double kMinRepairDiskCount = 2;
 
 // Whether a rebuild had its sources throughout `interval`, and a target for each shard.
 bool is_repair_feasible(const RunView& view, Interval interval) {
-  return view.get_outages().count_unavailable_members(history::kUnknownGroup, interval) <= kToleratedLossCount &&
+  return view.get_outages().count_unavailable_members(std::nullopt, interval) <= kToleratedLossCount &&
          view.get_capacity_period(interval.end).live_node_count >= kWrittenShardCount;
 }
 

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "storage/store/key_location.h"
+
 namespace tierq::check {
 
 using history::Action;
@@ -37,9 +39,10 @@ Outages::Outages(const history::RunRecord& record) {
     states_.push_back({.begin = time, .nodes = {nodes.begin(), nodes.end()}, .disks = {disks.begin(), disks.end()}});
   }
   for (const history::GroupChange& change : record.samples.groups) {
-    if (change.group >= groups_.size() && change.time > record.samples.groups.front().time)
-      split_time_ = std::min(split_time_, change.time);
-    if (change.group >= groups_.size()) groups_.resize(change.group + 1);
+    if (change.group >= groups_.size()) {
+      groups_.resize(change.group + 1);
+      group_counts_[change.time] = groups_.size();
+    }
     groups_[change.group].push_back(change);
   }
 }
@@ -70,18 +73,18 @@ std::size_t Outages::count_members(const State& state, const history::GroupChang
   });
 }
 
-std::size_t Outages::count_unavailable_members(GroupId group, Interval interval) const {
+std::size_t Outages::count_unavailable_members(history::KeyHash hash, Interval interval) const {
   return find_maximum(interval,
-                      [&](const State& state) { return count_members(state, find_members(group, interval.begin)); });
+                      [&](const State& state) { return count_members(state, find_key_members(hash, interval.begin)); });
 }
 
-std::optional<Duration> Outages::find_last_unavailability(GroupId group, Interval interval) const {
+std::optional<Duration> Outages::find_last_unavailability(history::KeyHash hash, Interval interval) const {
   Duration end = interval.end;
   for (auto state = std::ranges::upper_bound(states_, end, {}, &State::begin);
        state != states_.begin() && end >= interval.begin; end = state->begin) {
     --state;
     if (state->nodes.size() + state->disks.size() > kToleratedLossCount &&
-        count_members(*state, find_members(group, interval.begin)) > kToleratedLossCount) {
+        count_members(*state, find_key_members(hash, interval.begin)) > kToleratedLossCount) {
       return end;
     }
   }
@@ -96,7 +99,7 @@ std::vector<Interval> Outages::find_total_outages(const history::TenantRecord& t
       return overlaps_any(get_intervals(Role::kGateway, gateway), interval);
     };
     const auto is_unavailable = [&](const history::KeyRecord& key) {
-      return count_unavailable_members(key.group, {.begin = interval.begin, .end = interval.begin}) >
+      return count_unavailable_members(key.hash, {.begin = interval.begin, .end = interval.begin}) >
              kToleratedLossCount;
     };
     if ((!tenant.gateways.empty() && std::ranges::all_of(tenant.gateways, has_outage)) ||
@@ -108,15 +111,26 @@ std::vector<Interval> Outages::find_total_outages(const history::TenantRecord& t
 }
 
 bool Outages::holds_data(NodeId node, Duration time) const {
-  for (GroupId group = 0; group < groups_.size(); ++group) {
+  for (GroupId group = 0; group < count_groups(time); ++group) {
     const history::GroupChange* members = find_members(group, time);
     if (members != nullptr && std::ranges::count(members->disks, node, &DiskId::node) > 0) return true;
   }
   return groups_.empty();
 }
 
+std::size_t Outages::count_groups(Duration time) const {
+  if (group_counts_.empty()) return 0;
+  const auto next = group_counts_.upper_bound(time);
+  return (next == group_counts_.begin() ? next : std::prev(next))->second;
+}
+
+const history::GroupChange* Outages::find_key_members(history::KeyHash hash, Duration time) const {
+  if (!hash || groups_.empty()) return nullptr;
+  return find_members(KeyLocation::select_group(*hash, count_groups(time)), time);
+}
+
 const history::GroupChange* Outages::find_members(GroupId group, Duration time) const {
-  if (group >= groups_.size() || groups_[group].empty() || time >= split_time_) return nullptr;
+  if (groups_[group].empty()) return nullptr;
   const auto& changes = groups_[group];
   const auto next = std::ranges::upper_bound(changes, time, {}, &history::GroupChange::time);
   return next == changes.begin() ? &changes.front() : &*std::prev(next);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -25,12 +26,12 @@ class Outages {
   // The most nodes that were unavailable at once during `interval`.
   [[nodiscard]] std::size_t count_unavailable_nodes(Interval interval) const;
 
-  // The most members of `group` that were unavailable at once during `interval`. Members are those at its start. If the
-  // record has no groups, every node counts as a member.
-  [[nodiscard]] std::size_t count_unavailable_members(GroupId group, Interval interval) const;
+  // The most members of a key's group that were unavailable at once during `interval`. Members are those at its start.
+  // If `hash` is empty or the record has no groups, every node counts as a member.
+  [[nodiscard]] std::size_t count_unavailable_members(history::KeyHash hash, Interval interval) const;
 
-  // The last time in `interval` at which `group` had too few live members, if there is one.
-  [[nodiscard]] std::optional<Duration> find_last_unavailability(GroupId group, Interval interval) const;
+  // The last time in `interval` at which a key's group had too few live members, if there is one.
+  [[nodiscard]] std::optional<Duration> find_last_unavailability(history::KeyHash hash, Interval interval) const;
 
   // When no request of `tenant` could be served: its client or all its gateways had an outage, or every one of its
   // keys had too few live members. Disjoint and in time order.
@@ -52,12 +53,14 @@ class Outages {
 
   [[nodiscard]] static std::size_t count_members(const State& state, const history::GroupChange* members);
   [[nodiscard]] const history::GroupChange* find_members(GroupId group, Duration time) const;
+  [[nodiscard]] const history::GroupChange* find_key_members(history::KeyHash hash, Duration time) const;
+  [[nodiscard]] std::size_t count_groups(Duration time) const;
 
   std::array<std::vector<std::vector<Interval>>, static_cast<std::size_t>(history::Role::kMaxValue) + 1> intervals_;
   std::vector<Interval> no_intervals_;
   std::vector<State> states_;
   std::vector<std::vector<history::GroupChange>> groups_;
-  Duration split_time_ = Duration::max();  // A key has the group of before this time.
+  std::map<Duration, std::size_t> group_counts_;  // By the time from which each holds.
 };
 
 }  // namespace tierq::check

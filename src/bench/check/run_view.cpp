@@ -96,7 +96,7 @@ std::vector<Request> RunView::build_requests(std::size_t tenant) const {
 Duration RunView::find_excuse_end(const Attempt& attempt) const {
   const history::TenantRecord& tenant = record_.tenants[attempt.tenant];
   std::optional<Duration> last = outages_.find_last_unavailability(
-      tenant.keys[attempt.key].group, {.begin = attempt.sent - kExcuseDelay, .end = attempt.completed});
+      tenant.keys[attempt.key].hash, {.begin = attempt.sent - kExcuseDelay, .end = attempt.completed});
   const auto add_outages = [&](Role role, std::size_t index, Duration since) {
     for (const Interval outage : outages_.get_intervals(role, index)) {
       if (!outage.overlaps({.begin = since - kExcuseDelay, .end = attempt.completed + 1ns})) continue;
@@ -170,7 +170,7 @@ bool RunView::has_endpoint_outage(const Attempt& attempt, Duration delay) const 
 }
 
 std::size_t RunView::count_unavailable_members(const Attempt& attempt) const {
-  return outages_.count_unavailable_members(record_.tenants[attempt.tenant].keys[attempt.key].group,
+  return outages_.count_unavailable_members(record_.tenants[attempt.tenant].keys[attempt.key].hash,
                                             {.begin = attempt.sent - kExcuseDelay, .end = attempt.completed});
 }
 

@@ -27,9 +27,9 @@ bool has_failed(const Attempt& attempt) {
 Interval get_interval(const Attempt& attempt) { return {.begin = attempt.sent, .end = attempt.completed}; }
 
 // A listing, and an object of several stripes, may use any group.
-GroupId get_group(const RunView& view, const Attempt& attempt) {
-  if (attempt.operation == Operation::kList || attempt.modeled_bytes > kPricedStripeSize) return history::kUnknownGroup;
-  return view.get_record().tenants[attempt.tenant].keys[attempt.key].group;
+history::KeyHash get_key_hash(const RunView& view, const Attempt& attempt) {
+  if (attempt.operation == Operation::kList || attempt.modeled_bytes > kPricedStripeSize) return std::nullopt;
+  return view.get_record().tenants[attempt.tenant].keys[attempt.key].hash;
 }
 
 bool has_expired(const RunView& view, const Attempt& attempt) {
@@ -48,7 +48,7 @@ std::vector<Interval> find_congested_intervals(const RunView& view) {
   }
   for (const Attempt& attempt : view.get_record().clients.attempts) {
     if (has_expired(view, attempt) && !view.has_endpoint_outage(attempt, kExcuseDelay) &&
-        view.get_outages().count_unavailable_members(get_group(view, attempt), get_interval(attempt)) == 0) {
+        view.get_outages().count_unavailable_members(get_key_hash(view, attempt), get_interval(attempt)) == 0) {
       intervals.push_back({.begin = attempt.sent - kWindow, .end = attempt.completed + kWindow});
     }
   }
@@ -66,7 +66,7 @@ void check_failed_attempts(const RunView& view, Verdict& verdict) {
     const Interval recent{.begin = attempt.sent - kExcuseDelay, .end = attempt.completed};
     const std::size_t node_count = outages.count_unavailable_nodes(recent);
     if (node_count == 0 || node_count > kToleratedLossCount ||
-        outages.count_unavailable_members(get_group(view, attempt), recent) > kToleratedLossCount) {
+        outages.count_unavailable_members(get_key_hash(view, attempt), recent) > kToleratedLossCount) {
       continue;
     }
     const history::TenantRecord& tenant = view.get_record().tenants[attempt.tenant];
@@ -99,10 +99,10 @@ void check_progress(const RunView& view, Verdict& verdict) {
     if (attempt.operation == Operation::kList || attempt.modeled_bytes > kPricedStripeSize) continue;
 
     // A success proves availability only for the members that were still down when it completed.
-    const GroupId group = view.get_record().tenants[attempt.tenant].keys[attempt.key].group;
+    const history::KeyHash hash = get_key_hash(view, attempt);
     const std::size_t down_count =
-        std::min(outages.count_unavailable_members(group, {.begin = attempt.sent, .end = attempt.sent}),
-                 outages.count_unavailable_members(group, {.begin = attempt.completed, .end = attempt.completed}));
+        std::min(outages.count_unavailable_members(hash, {.begin = attempt.sent, .end = attempt.sent}),
+                 outages.count_unavailable_members(hash, {.begin = attempt.completed, .end = attempt.completed}));
     if (down_count == 0 || view.count_unavailable_members(attempt) > kToleratedLossCount) continue;
     Tally& tally = tallies[down_count][attempt.operation == Operation::kGet ? 0 : 1];
     ++(failed ? tally.failure_count : tally.success_count);

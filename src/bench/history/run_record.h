@@ -30,12 +30,13 @@ struct PolicyChange {
   Duration command_latency{};  // The command that was acknowledged at `from` was first sent this much earlier.
 };
 
-// The group of an object of several stripes. The groups of its pieces change with every write.
-inline constexpr GroupId kUnknownGroup = std::numeric_limits<GroupId>::max();
+// The hash that selects a key's group, also after a split. It is empty for an object of several stripes, because the
+// groups of its tail stripes change with every write.
+using KeyHash = std::optional<std::uint32_t>;
 
 struct KeyRecord {
   ValueId initial_value = kNoValue;  // Preloaded.
-  GroupId group = 0;
+  KeyHash hash = 0;
 };
 
 struct TenantRecord {

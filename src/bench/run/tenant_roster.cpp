@@ -148,10 +148,9 @@ history::TenantRecord TenantRoster::make_record(std::uint32_t index, const Tenan
           make_tenant_key(tenant.id, plan.protocol == scenario::Protocol::kS3
                                          ? s3::make_object_key({std::string(load::kBucketName), name})
                                          : native::kKeyPrefix + name);
+      const auto hash = static_cast<std::uint32_t>(KeyLocation(stored_key, map.groups.size()).get_hash());
       record.keys.push_back({.initial_value = load::get_preloaded_value_id(key),
-                             .group = range.layout.get_stripe_count() > 1
-                                          ? history::kUnknownGroup
-                                          : KeyLocation(stored_key, map.groups.size()).get_group()});
+                             .hash = range.layout.get_stripe_count() > 1 ? history::KeyHash() : hash});
     }
   }
   if (plan.group_index == scenario_.groups.size()) return record;

@@ -203,6 +203,23 @@ TEST(ReservationTest, ThreeLostNodesExcuseOnlyTheirGroups) {
   EXPECT_THAT(builder.run_checker(check_reservation), is_broken("tenant-0"));
 }
 
+TEST(ReservationTest, AfterASplitLostNodesExcuseOnlyTheGroupThatAKeyIsNowIn) {
+  RecordBuilder builder = build_stalled_record({20s, 22s});
+  history::GroupChange parent;
+  history::GroupChange child{.time = 10s, .group = 1};
+  for (NodeId node = 0; node < kGroupSize; ++node) {
+    parent.disks[node].node = node;
+    child.disks[node].node = node + 1;
+  }
+  builder.record.samples.groups = {parent, child};
+  builder.add_fault(Action::kPause, Role::kNode, {7, 8, 9}, {20s, 22s});
+  EXPECT_THAT(builder.run_checker(check_reservation), is_broken("tenant-0"));
+  for (history::KeyRecord& key : builder.record.tenants[0].keys) key.hash = 1;
+  EXPECT_THAT(builder.run_checker(check_reservation), is_held());
+  builder.record.samples.groups[1].time = 25s;
+  EXPECT_THAT(builder.run_checker(check_reservation), is_broken("tenant-0"));
+}
+
 TEST(ReservationTest, FailedDiskCountsAsALostMemberOfAnUnknownGroup) {
   RecordBuilder builder = build_stalled_record({20s, 22s});
   builder.add_fault(Action::kPause, Role::kNode, {6, 7}, {20s, 22s});
