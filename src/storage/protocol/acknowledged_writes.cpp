@@ -31,6 +31,12 @@ constexpr Duration kAttemptTimeout = 500ms;
 constexpr Duration kMinRetryDelay = 5ms;
 constexpr Duration kMaxRetryDelay = 1s;
 
+// Whether more members of `group` may have been rolled back since `group_epoch` than a commit quorum tolerates.
+bool exceeds_restart_limit(const Group& group, Epoch group_epoch, const auto& get_boot_epoch) {
+  const auto has_restarted = [&](DiskId disk) { return get_boot_epoch(disk.node) > group_epoch; };
+  return std::cmp_greater(std::ranges::count_if(group.disks, has_restarted), kMaxFaultCount);
+}
+
 }  // namespace
 
 AcknowledgedWrites::AcknowledgedWrites(MapClient& maps)
@@ -57,9 +63,10 @@ void AcknowledgedWrites::join_registry(std::shared_ptr<WriteRegistry> registry) 
   copy_other_writes();
 }
 
-void AcknowledgedWrites::add_write(const Bytes& key, const Record& record, Epoch group_epoch, TimePoint commit_time) {
+bool AcknowledgedWrites::try_add_write(const Bytes& key, const Record& record, Epoch group_epoch,
+                                       TimePoint commit_time) {
   const GroupId group = KeyLocation(key, writes_.size()).get_group();
-  const std::scoped_lock lock(mutex_);
+  std::unique_lock lock(mutex_);
   std::vector<Write>& writes = writes_[group];
   auto end = writes.begin();
   while (end != writes.end() &&
@@ -67,7 +74,23 @@ void AcknowledgedWrites::add_write(const Bytes& key, const Record& record, Epoch
     byte_count_ -= (end++)->get_size();
   writes.erase(writes.begin(), end);
   insert_write(group, {key, wire::encode(record), record.version.epoch, group_epoch, runtime_.now()});
-  if (group_epoch != maps_.get_map().get_group_epoch(group)) check_group(group);
+  lock.unlock();
+
+  // After the insertion, so that a thread which sees the restarts later copies the write.
+  if (!is_replay_missed(group, group_epoch)) return true;
+  lock.lock();
+  byte_count_ -= writes.back().get_size();
+  writes.pop_back();
+  return false;
+}
+
+bool AcknowledgedWrites::is_replay_missed(GroupId group, Epoch group_epoch) const {
+  const ClusterMap& map = maps_.get_map();
+  if (!registry_ || registry_->max_boot_epoch <= map.epoch) return needs_replay(group, group_epoch);
+  const std::scoped_lock lock(registry_->mutex);
+  const std::vector<Epoch>& boot_epochs = registry_->boot_epochs[incarnation_id_];
+  return exceeds_restart_limit(map.groups[group], group_epoch,
+                               [&](NodeId node) { return node < boot_epochs.size() ? boot_epochs[node] : Epoch{0}; });
 }
 
 void AcknowledgedWrites::insert_write(GroupId group, Write write) {
@@ -82,6 +105,14 @@ void AcknowledgedWrites::handle_map_change() {
 
 void AcknowledgedWrites::copy_other_writes() {
   const std::scoped_lock registry_lock(registry_->mutex);
+  const std::vector<NodeInfo>& nodes = maps_.get_map().nodes;
+  std::vector<Epoch>& boot_epochs = registry_->boot_epochs[incarnation_id_];
+  boot_epochs.resize(std::max(boot_epochs.size(), nodes.size()));
+  for (std::size_t node = 0; node < nodes.size(); ++node) {
+    boot_epochs[node] = std::max(boot_epochs[node], nodes[node].boot_epoch);
+    if (boot_epochs[node] > registry_->max_boot_epoch) registry_->max_boot_epoch = boot_epochs[node];
+  }
+
   for (AcknowledgedWrites* other : registry_->entries) {
     if (other == this) continue;
     const std::scoped_lock lock(mutex_, other->mutex_);
@@ -98,7 +129,7 @@ void AcknowledgedWrites::copy_writes(std::size_t source_group_count, GroupId sou
   for (const Write& write : writes) {
     const GroupId group =
         source_group_count == writes_.size() ? source_group : KeyLocation(write.key, writes_.size()).get_group();
-    if (!write.is_copy && needs_replay(group, write)) candidates[group].push_back(&write);
+    if (!write.is_copy && needs_replay(group, write.group_epoch)) candidates[group].push_back(&write);
   }
   for (auto& [group, copies] : candidates) {
     std::vector<Write>& pending = replays_[group].writes;
@@ -138,14 +169,14 @@ bool AcknowledgedWrites::check_own_writes() {
   return has_changed;
 }
 
-bool AcknowledgedWrites::needs_replay(GroupId group, const Write& write) const {
+bool AcknowledgedWrites::needs_replay(GroupId group, Epoch group_epoch) const {
   const ClusterMap& map = maps_.get_map();
-  const auto has_restarted = [&](DiskId disk) { return map.nodes[disk.node].boot_epoch > write.group_epoch; };
-  return std::cmp_greater(std::ranges::count_if(map.groups[group].disks, has_restarted), kMaxFaultCount);
+  return exceeds_restart_limit(map.groups[group], group_epoch, [&](NodeId node) { return map.nodes[node].boot_epoch; });
 }
 
 void AcknowledgedWrites::check_group(GroupId group) {
-  if (std::ranges::none_of(writes_[group], [&](const Write& write) { return needs_replay(group, write); })) return;
+  if (std::ranges::none_of(writes_[group], [&](const Write& write) { return needs_replay(group, write.group_epoch); }))
+    return;
   for (Write& write : std::exchange(writes_[group], {})) {
     byte_count_ -= write.get_size();
     replays_[group].writes.push_back(std::move(write));

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -27,8 +28,10 @@ class AcknowledgedWrites final : private ReadBarrier {
   // From now on, this thread also replays the writes of the other entries, whose maps may be older. Call it once.
   void join_registry(std::shared_ptr<WriteRegistry> registry);
 
-  // A commit quorum has voted for `record` in `group_epoch`, in a round that began at `commit_time` or later.
-  void add_write(const Bytes& key, const Record& record, Epoch group_epoch, TimePoint commit_time);
+  // A commit quorum has voted for `record` in `group_epoch`, in a round that began at `commit_time` or later. Returns
+  // false if a thread has already seen three members restart since, and so reads without this write. The caller must
+  // then commit it again before it replies. See spec/replay_threads.pml.
+  [[nodiscard]] bool try_add_write(const Bytes& key, const Record& record, Epoch group_epoch, TimePoint commit_time);
 
  private:
   struct Write {
@@ -60,7 +63,8 @@ class AcknowledgedWrites final : private ReadBarrier {
   void copy_writes(std::size_t source_group_count, GroupId source_group, const std::vector<Write>& writes);
   void insert_write(GroupId group, Write write);
   void check_group(GroupId group);
-  [[nodiscard]] bool needs_replay(GroupId group, const Write& write) const;
+  [[nodiscard]] bool needs_replay(GroupId group, Epoch group_epoch) const;
+  [[nodiscard]] bool is_replay_missed(GroupId group, Epoch group_epoch) const;
   Task<> expire_writes();
   Task<> run_replays();
   Task<Status> replay_group(GroupId group, TimePoint deadline);
@@ -86,6 +90,10 @@ class AcknowledgedWrites final : private ReadBarrier {
 struct WriteRegistry {
   std::mutex mutex;  // Taken before that of an entry.
   std::vector<AcknowledgedWrites*> entries;
+
+  // The nodes' highest boot epochs for which an entry has copied the others' writes, by incarnation id and node id.
+  absl::btree_map<std::uint64_t, std::vector<Epoch>> boot_epochs;
+  std::atomic<Epoch> max_boot_epoch = 0;  // Of `boot_epochs`. Read without `mutex`.
 };
 
 }  // namespace tierq

@@ -93,6 +93,11 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
     commit.cancellation = nullptr;
     status = co_await run_rounds(commit);
   }
+  while (status.ok() && is_object && acknowledged_writes_ != nullptr &&
+         !acknowledged_writes_->try_add_write(key, commit.request.record, commit.request.group_epoch,
+                                              commit.first_vote_time)) {
+    status = co_await run_rounds(commit);
+  }
   const GroupId group = KeyLocation(key, maps_.get_map().groups.size()).get_group();
   if (commit.round) tasks_.spawn(watch_remaining_members(std::move(commit.round), group));
   if (!is_committed) co_return status;
@@ -100,8 +105,6 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
   // A node of 0.6.0 ignores the confirmation in a record.
   const bool needs_notice = !is_object || !status.ok() || !maps_.get_map().is_upgrade_finalized();
   if (!is_tail_stripe_key(key) && (needs_notice || !record.exists)) notices_.confirm_commit(key, record);
-  if (status.ok() && is_object && acknowledged_writes_ != nullptr)
-    acknowledged_writes_->add_write(key, commit.request.record, commit.request.group_epoch, commit.first_vote_time);
   co_return status;
 }
 
