@@ -13,7 +13,8 @@ namespace {
 
 constexpr std::uint32_t kKeyCount = 18;
 constexpr Duration kWriteTimeout = 2s;
-constexpr Duration kMergeDelay = 1s;  // From the start of a holder until every member has its records.
+constexpr Duration kMergeDelay = 1s;      // From the start of a holder until every member has its records.
+constexpr Duration kHandoverDelay = 10s;  // The same for a holder that was replaced.
 constexpr Duration kConvergenceTimeout = 120s;
 
 SimClusterConfig make_config(const RollbackCase& rollback) {
@@ -25,7 +26,7 @@ SimClusterConfig make_config(const RollbackCase& rollback) {
   config.controller.groups_per_disk = 3;
   // The writes of late holders are lost for good if those have been replaced, and `write_timeout` passes too.
   config.controller.out_timeout = rollback.has_late_holders && rollback.node_count > kGroupSize ? 30s : 3s;
-  config.controller.write_timeout = kWriteTimeout;
+  config.controller.write_timeout = rollback.has_replaced_holders ? 5min : kWriteTimeout;
   return config;
 }
 
@@ -111,10 +112,11 @@ class RollbackRun {
       run_for(kStartTimeout);
       read_keys();
     }
+    if (case_.has_replaced_holders) status.Update(replace_nodes(other_nodes));
     if (!are_snapshots_last && random_.draw_bool(0.25)) status.Update(start_nodes(rolled_back_nodes));
     status.Update(start_nodes(are_snapshots_last ? rolled_back_nodes : other_nodes));
     if (case_.has_late_holders && may_read_old_values()) {
-      run_for(kMergeDelay);
+      run_for(case_.has_replaced_holders ? kHandoverDelay : kMergeDelay);
       client_.excuse_old_values(timeout_time);
     }
     read_keys();
@@ -150,6 +152,20 @@ class RollbackRun {
   Status start_nodes(std::span<const NodeId> nodes) {
     Status status;
     for (const NodeId node : nodes) status.Update(cluster_.restart_process(cluster_.get_node_process(node)));
+    return status;
+  }
+
+  // Adds as many nodes as `absent_nodes` has, which take their slots.
+  Status replace_nodes(std::span<const NodeId> absent_nodes) {
+    Status status;
+    for (std::size_t count = 0; count < absent_nodes.size(); ++count) status.Update(cluster_.add_node().status());
+    run_for(30s);
+    const Result<ClusterMap> map = cluster_.get_simulator().run_task(cluster_.get_admin().fetch_map());
+    if (!map.ok()) return map.status();
+    for (const Group& group : map->groups) {
+      if (std::ranges::any_of(absent_nodes, [&](NodeId node) { return group.find_slot(node).has_value(); }))
+        return absl::DeadlineExceededError("an absent node still has a slot after 30 s");
+    }
     return status;
   }
 
@@ -216,7 +232,18 @@ CampaignResult run_volume_campaign(std::uint64_t seed) {
   rollback.rolled_back_count = 1 + random.draw_below(max_count);
   rollback.silent_count = random.draw_bool(0.5) ? 0 : random.draw_below(max_count - rollback.rolled_back_count + 1);
   rollback.has_late_holders = rollback.order == StartOrder::kSnapshotsFirst && random.draw_bool(0.5);
-  return run_rollback_case(rollback);
+  CampaignResult result = run_rollback_case(rollback);
+  if (!result.status.ok() || !rollback.has_late_holders) return result;
+  result.add_failure(
+      run_rollback_case({.seed = random.draw_bits(),
+                         .rolled_back_count = kCommitQuorum + random.draw_below(kMaxFaultCount),
+                         .age = random.draw_bool(0.5) ? SnapshotAge::kLastWrites : SnapshotAge::kConfirmed,
+                         .order = StartOrder::kSnapshotsFirst,
+                         .has_load = rollback.has_load,
+                         .has_late_holders = true,
+                         .has_replaced_holders = true})
+          .status);
+  return result;
 }
 
 }  // namespace tierq::campaign

@@ -27,9 +27,10 @@ struct RollbackCase {
   std::size_t silent_count = 0;
   SnapshotAge age = SnapshotAge::kConfirmed;
   StartOrder order = StartOrder::kTogether;
-  bool is_detected = false;       // The controllers know that the snapshots lack writes.
-  bool has_load = false;          // Clients write while the nodes start and the volumes are imported.
-  bool has_late_holders = false;  // With `kSnapshotsFirst`, the other nodes start after `kStartTimeout`.
+  bool is_detected = false;           // The controllers know that the snapshots lack writes.
+  bool has_load = false;              // Clients write while the nodes start and the volumes are imported.
+  bool has_late_holders = false;      // With `kSnapshotsFirst`, the other nodes start after `kStartTimeout`.
+  bool has_replaced_holders = false;  // New nodes take the slots of the late holders before those start.
 };
 
 // Overwrites, creates and deletes keys, and restarts nodes on snapshots from before that. Every read must return the

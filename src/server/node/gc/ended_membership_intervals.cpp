@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "server/node/gc/record_handover.h"
+
 namespace tierq {
 namespace {
 
@@ -9,6 +11,8 @@ Task<> erase_membership_interval(NodeState node, MembershipInterval membership_i
   for (std::optional<Bytes> begin = Bytes(); begin;) {
     const Result<RecordPage> page = node.records.scan_records(membership_interval, *begin, kStepSize);
     if (!page.ok()) co_return;
+    const Status handover_status = co_await hand_over_records(node, membership_interval.group, page->records);
+    if (!handover_status.ok()) co_return;
     const Membership* current = node.memberships.find_membership(membership_interval.group);
     RecordStore::Batch batch;
     for (const KeyedRecord& entry : page->records) {

@@ -5,6 +5,7 @@
 namespace tierq {
 
 // Erases the records of the groups that the node has left. That marks their keys as dirty, which erases the shards.
+// Records that could not be handed over stay until a later call.
 Task<> erase_ended_membership_intervals(NodeState node);
 
 }  // namespace tierq

@@ -2,7 +2,7 @@
 
 #include "runtime/storage_keys.h"
 #include "server/s3/schema.h"
-#include "storage/protocol/record_reader.h"
+#include "storage/protocol/consensus_key.h"
 #include "storage/store/collection_entry.h"
 #include "storage/store/tail_stripe.h"
 
@@ -37,14 +37,27 @@ Task<Result<bool>> check_tail_stripe(MapClient& maps, const KeyedRecord& tail_st
   co_return head->record.version == segment->rank.version;
 }
 
-}  // namespace
-
+// Whether `record` deletes what other keys depend on: a bucket, an upload, a part or a tail stripe. It was decided on
+// keys that may have changed since the rollback, so an import leaves it to the clients and collectors to repeat it.
 bool is_dependent_deletion(std::string_view key, const Record& record) {
   const std::string_view client_key = get_client_key(key);
   if (client_key.starts_with(s3::kDeletedBucketKeyPrefix)) return true;
   return !record.exists && (is_tail_stripe_key(key) || client_key.starts_with(s3::kBucketKeyPrefix) ||
                             client_key.starts_with(s3::kUploadKeyPrefix) ||
                             client_key.starts_with(s3::kPartKeyPrefix) || client_key.starts_with(kCollectionKeyPrefix));
+}
+
+}  // namespace
+
+bool is_importable(const KeyedRecord& entry) {
+  return !is_consensus_key(entry.key) && !is_dependent_deletion(entry.key, entry.record);
+}
+
+bool is_missing_record(const ClusterMap& map, const Record& record, const Lookup& lookup) {
+  // The key's tombstone may have been purged.
+  if (lookup.record.version == Version{}) return record.version.epoch >= map.tombstone_epoch;
+  // A conditional write on a rolled-back value ranks below `record`.
+  return record.get_rank() > lookup.record.get_rank() && record.version.epoch >= lookup.record.version.epoch;
 }
 
 ImportStage get_import_stage(std::string_view key, const Record& record) {

@@ -6,14 +6,17 @@
 #include "base/task.h"
 #include "control/client/map_client.h"
 #include "control/client/tenant_replica.h"
+#include "storage/protocol/record_reader.h"
 #include "storage/store/record.h"
 
 // Which records of an old volume an import may add; see docs/operations.md, "Use an old volume".
 namespace tierq {
 
-// Whether `record` deletes what other keys depend on: a bucket, an upload, a part or a tail stripe. It was decided on
-// keys that may have changed since the rollback, so an import leaves it to the clients and collectors to repeat it.
-bool is_dependent_deletion(std::string_view key, const Record& record);
+// False for the state of conditional writes, and for deletions that other keys depend on.
+bool is_importable(const KeyedRecord& entry);
+
+// Whether the write of `record` is later than all that `lookup` has found of its key.
+bool is_missing_record(const ClusterMap& map, const Record& record, const Lookup& lookup);
 
 // A record is garbage unless the cluster has the one that refers to it, which is of an earlier stage.
 enum class ImportStage : std::uint8_t { kIndependent, kPart, kAnchor, kOtherTailStripe };

@@ -10,7 +10,6 @@
 #include "server/node/startup/import_filter.h"
 #include "server/node/startup/voted_epoch_table.h"
 #include "storage/protocol/commit_round.h"
-#include "storage/protocol/consensus_key.h"
 #include "storage/protocol/import_messages.h"
 #include "storage/protocol/record_reader.h"
 #include "storage/store/node_metadata.h"
@@ -50,14 +49,6 @@ StoredTenantTable load_stored_tenants(Runtime& runtime, const ClusterAccess& acc
   FeedJournal journal(control::FeedKind::kTenants, access, runtime, volume);
   journal.load_updates([&](const FeedUpdate& update) { reader.apply_update(update); }).IgnoreError();
   return {std::move(sink.table), journal.load_cursor().value_or(reader.get_cursor())};
-}
-
-// Whether the write of `record` is later than all that `lookup` has found of its key.
-bool is_missing_record(const ClusterMap& map, const Record& record, const Lookup& lookup) {
-  // The key's tombstone may have been purged.
-  if (lookup.record.version == Version{}) return record.version.epoch >= map.tombstone_epoch;
-  // A conditional write on a rolled-back value ranks below `record`.
-  return record.get_rank() > lookup.record.get_rank() && record.version.epoch >= lookup.record.version.epoch;
 }
 
 class VolumeImporter {
@@ -192,9 +183,7 @@ class VolumeImporter {
   }
 
   Task<Status> import_record(const KeyedRecord& entry) {
-    if (is_consensus_key(entry.key) || is_dependent_deletion(entry.key, entry.record) ||
-        !tenants_.accept_key(entry.key))
-      co_return absl::OkStatus();
+    if (!is_importable(entry) || !tenants_.accept_key(entry.key)) co_return absl::OkStatus();
     const Result<Lookup> lookup = co_await look_up_record(maps_, entry.key, {.deadline = get_deadline()});
     if (!lookup.ok()) co_return lookup.status();
     const bool is_missing = is_missing_record(get_map(), entry.record, *lookup);
