@@ -7,6 +7,7 @@
 // planted-bug: -DIGNORE_VOTED_EPOCHS
 // planted-bug: -DSTALE_SOURCES_DECIDE_DELETIONS
 // planted-bug: -DSTOP_AT_SEVEN_SOURCES
+// planted-bug: -DTIME_OUT_WITH_FIVE_SOURCES
 
 #ifndef MEMBERS
 #define MEMBERS 9
@@ -37,6 +38,11 @@ bool is_confirmed;
 #define IS_SUFFICIENT HAS_READ_QUORUM
 #else
 #define IS_SUFFICIENT (HAS_READ_QUORUM && synced_count > MAX_FAULTS)
+#endif
+#ifdef TIME_OUT_WITH_FIVE_SOURCES
+#define MAY_TIME_OUT (SOURCE_COUNT >= READ_QUORUM)
+#else
+#define MAY_TIME_OUT HAS_READ_QUORUM
 #endif
 #define IS_EXHAUSTIVE (SOURCE_COUNT >= READ_QUORUM && silent_count == 0 && lost_count <= MAX_FAULTS)
 #define DELETION_QUORUM (HAS_READ_QUORUM -> READ_QUORUM : SOURCE_COUNT - MAX_FAULTS)
@@ -128,6 +134,9 @@ active proctype check_rules() {
      }
   :: member_count == MEMBERS -> break
   od;
+
+  // A merge that stops waiting after the timeout misses an acknowledged record only if at most two slots do not answer.
+  assert(history != ACKNOWLEDGED || !MAY_TIME_OUT || fresh_holder_count > 0 || SOURCE_COUNT >= MEMBERS - MAX_FAULTS);
 
   atomic {
     IS_SUFFICIENT || IS_EXHAUSTIVE;

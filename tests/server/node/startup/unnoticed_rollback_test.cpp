@@ -1,0 +1,372 @@
+// The cases of "Rolled-back volumes" in docs/developers/failures.md in which no write count shows the rollback.
+
+#include <gtest/gtest-spi.h>
+
+#include "server/node/startup/volume_fixture.h"
+#include "storage/protocol/acknowledged_writes.h"
+
+namespace tierq {
+namespace {
+
+// The key has the value "old" in every snapshot. Gateway 0 writes, and gateway 1 reads.
+class UnnoticedRollbackTest : public VolumeFixture {
+ protected:
+  static constexpr std::string_view kKey = "changed";
+  static constexpr std::string_view kDeleted = "404";
+  static constexpr std::string_view kUnavailable = "503";
+
+  UnnoticedRollbackTest() {
+    config_.gateway_count = 2;
+    config_.node_count = kGroupSize;
+    config_.controller.out_timeout = 2s;
+    config_.controller.groups_per_disk = 5;
+    config_.node.collection_delay = 2s;
+    config_.node.sweep_interval = 5s;
+  }
+
+  // The members of the key's group with these shard indexes are the ones that keep their current volumes.
+  void start_and_save_snapshots(const std::set<std::size_t>& current_indexes = {0, 1}) {
+    start_cluster();
+    write_value("old");
+    run_for(1s);
+    const ClusterMap map = fetch_map();
+    const KeyLocation location(get_stored_key(), map.groups.size());
+    for (std::size_t index = 0; index < kGroupSize; ++index) {
+      const NodeId node = location.get_member(map, index).node;
+      (current_indexes.contains(index) ? current_nodes_ : snapshot_nodes_).push_back(node);
+      cluster_->save_disk_snapshot(node);
+    }
+  }
+
+  [[nodiscard]] Bytes get_stored_key() const { return make_tenant_key(tenant_, kKey); }
+
+  void write_value(const Bytes& value, std::string_view key = kKey) {
+    const auto layout = Layout::for_size(value.size());
+    const auto writer = run_task(get_objects().create_object(make_context(), Bytes(key), layout)).value();
+    expect_ok(run_task(writer->write_stripe(0, value, get_deadline())));
+    expect_ok(run_task(writer->commit({}, get_deadline())));
+  }
+
+  void delete_value() { expect_ok(run_task(get_objects().delete_object(make_context(), Bytes(kKey)))); }
+
+  // Returns the value, `kDeleted` or `kUnavailable`.
+  Bytes read_value(std::size_t gateway_index = 1, Duration timeout = 10s) {
+    const RequestContext context{.tenant = tenant_,
+                                 .deadline = cluster_->get_gateway_process(gateway_index).now() + timeout};
+    const auto reader = run_task(cluster_->get_gateway(gateway_index).get_objects().open_object(context, Bytes(kKey)));
+    if (!reader.ok()) return Bytes(absl::IsNotFound(reader.status()) ? kDeleted : kUnavailable);
+    return run_task((*reader)->read_stripe(0, context.deadline)).value_or(Bytes(kUnavailable));
+  }
+
+  static void expect_stale_read(const Bytes& value) { EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, "old"), "old"); }
+
+  void stop_members() {
+    run_for(2ms);  // The last two members finish their syncs.
+    for (const NodeId node : snapshot_nodes_) kill_node(node, CrashKind::kPowerLoss);
+    for (const NodeId node : current_nodes_) kill_node(node, CrashKind::kPowerLoss);
+  }
+
+  void restart_writer() { expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0))); }
+
+  void stop_members_and_writer() {
+    stop_members();
+    restart_writer();
+  }
+
+  void start_snapshots() {
+    for (const NodeId node : snapshot_nodes_) restart_node(node, RestartDisk::kStale);
+  }
+
+  void start_current_volumes() {
+    for (const NodeId node : current_nodes_) restart_node(node);
+  }
+
+  // As if the current volumes had received only the first commit round, or the writer had run 0.6.0.
+  void clear_current_confirmations() {
+    for (const NodeId node : current_nodes_)
+      clear_confirmations(cluster_->get_simulator(), cluster_->get_node_disk(node), kKey);
+  }
+
+  // Runs the snapshots until the nodes with current volumes have lost their slots in the key's group.
+  void replace_current_members() {
+    start_snapshots();
+    run_for(40s);
+    const ClusterMap map = fetch_map();
+    const Group& group = map.groups[KeyLocation(get_stored_key(), map.groups.size()).get_group()];
+    for (const NodeId node : current_nodes_) ASSERT_FALSE(group.find_slot(node));
+    ASSERT_EQ(read_value(), "old");
+  }
+
+  bool has_confirmed_tombstone(NodeId node) {
+    const Bytes prefix = make_storage_key(KeySpace::kRecord);
+    bool is_found = false;
+    expect_ok(cluster_->get_node_storage(node).scan(prefix, get_prefix_end(prefix), [&](auto key, auto value) {
+      const std::optional<Record> record = key.ends_with(kKey) ? wire::decode<Record>(value) : std::nullopt;
+      is_found = record && !record->exists && record->is_confirmed;
+      return !is_found;
+    }));
+    return is_found;
+  }
+
+  static Task<> store_outcome(Task<Status> task, std::optional<Status>& outcome) { outcome = co_await task; }
+
+  std::vector<NodeId> snapshot_nodes_;
+  std::vector<NodeId> current_nodes_;
+};
+
+// The two gateways share a registry, as the threads of one process do.
+TEST_F(UnnoticedRollbackTest, AThreadReadsADeleteWhoseVotesReachedAnotherAfterTheRollback) {
+  config_.gateway.write_registry = std::make_shared<WriteRegistry>();
+  start_and_save_snapshots({});
+  Simulator& simulator = cluster_->get_simulator();
+  SimProcess& writer = cluster_->get_gateway_process(0);
+  std::optional<Status> outcome;
+  writer.spawn(store_outcome(get_objects().delete_object(make_context(), Bytes(kKey)), outcome));
+  ASSERT_TRUE(simulator.run_until([&] { return has_confirmed_tombstone(snapshot_nodes_[0]); }, 1s));
+  ASSERT_FALSE(outcome);
+  cluster_->pause_process(writer);
+  run_for(100ms);
+  stop_members();
+  start_snapshots();
+  ASSERT_EQ(read_value(), "old");
+
+  cluster_->resume_process(writer);
+  ASSERT_TRUE(simulator.run_until([&] { return outcome.has_value(); }, 10s));
+  cluster_->pause_process(writer);
+  expect_ok(outcome.value_or(absl::UnknownError("the delete has not ended")));
+  EXPECT_EQ(read_value(), kDeleted);
+}
+
+TEST_F(UnnoticedRollbackTest, SixSnapshotsNeverStopWaitingForThreeSilentHolders) {
+  start_and_save_snapshots({0, 1, 2});
+  write_value("new");
+  stop_members_and_writer();
+  start_snapshots();
+  for (int count = 0; count < 6; ++count) {
+    EXPECT_EQ(read_value(), kUnavailable);
+    run_for(15s);
+  }
+  start_current_volumes();
+  EXPECT_EQ(read_value(), "new");
+}
+
+TEST_F(UnnoticedRollbackTest, AnUnconfirmedWriteSurvivesOnMembersThatStartWithTheSnapshots) {
+  shorten_collection();
+  start_and_save_snapshots();
+  write_value("new");
+  stop_members_and_writer();
+  clear_current_confirmations();
+  run_for(20s);
+  start_snapshots();
+  start_current_volumes();
+  EXPECT_EQ(read_value(), "new");
+}
+
+TEST_F(UnnoticedRollbackTest, AnUnconfirmedDeleteSurvivesOnLateMembers) {
+  shorten_collection();
+  start_and_save_snapshots();
+  delete_value();
+  stop_members_and_writer();
+  clear_current_confirmations();
+  start_snapshots();
+  run_for(30s);
+  start_current_volumes();
+  run_for(5s);
+  EXPECT_EQ(read_value(), kDeleted);
+}
+
+// The holders return after they have been replaced.
+class FormerHolderTest : public UnnoticedRollbackTest {
+ protected:
+  FormerHolderTest() { config_.node_count = kGroupSize + 2; }
+
+  Bytes read_after_return() {
+    stop_members_and_writer();
+    replace_current_members();
+    start_current_volumes();
+    run_for(30s);
+    return read_value();
+  }
+};
+
+TEST_F(FormerHolderTest, HandsOverADelete) {
+  start_and_save_snapshots();
+  delete_value();
+  EXPECT_EQ(read_after_return(), kDeleted);
+}
+
+TEST_F(FormerHolderTest, HandsOverASmallObjectWithItsCopy) {
+  start_and_save_snapshots({0, 8});
+  write_value("new");
+  EXPECT_EQ(read_after_return(), "new");
+  expect_whole();
+}
+
+TEST_F(FormerHolderTest, AddsItsCopyToARecordThatAnotherHasHandedOver) {
+  start_and_save_snapshots({0, 8});
+  write_value("new");
+  stop_members_and_writer();
+  replace_current_members();
+  restart_node(current_nodes_[1]);
+  run_for(30s);
+  EXPECT_EQ(read_value(), kUnavailable);
+  restart_node(current_nodes_[0]);
+  run_for(30s);
+  EXPECT_EQ(read_value(), "new");
+}
+
+TEST_F(FormerHolderTest, KeepsItsRecordsWhileTheGroupIsUnavailable) {
+  start_and_save_snapshots();
+  delete_value();
+  stop_members_and_writer();
+  replace_current_members();
+  for (const NodeId node : snapshot_nodes_) kill_node(node);
+  start_current_volumes();
+  run_for(60s);
+  for (const NodeId node : snapshot_nodes_) restart_node(node);
+  run_for(60s);
+  EXPECT_EQ(read_value(), kDeleted);
+}
+
+TEST_F(FormerHolderTest, UndoesNoLaterWrite) {
+  start_and_save_snapshots();
+  delete_value();
+  stop_members_and_writer();
+  replace_current_members();
+  write_value("later");
+  start_current_volumes();
+  run_for(30s);
+  EXPECT_EQ(read_value(), "later");
+}
+
+TEST_F(FormerHolderTest, RevivesNoKeyWhoseTombstoneWasPurged) {
+  shorten_collection();
+  start_and_save_snapshots();
+  for (const NodeId node : current_nodes_) kill_node(node);
+  delete_value();
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+    if (std::ranges::count(current_nodes_, node) == 0) restart_node(node);
+  }
+  run_for(60s);
+  ASSERT_FALSE(has_confirmed_tombstone(snapshot_nodes_[0]));
+  start_current_volumes();
+  run_for(30s);
+  EXPECT_EQ(read_value(), kDeleted);
+}
+
+// A process that answers has evidence of the rollback, so an error or the current value would be possible.
+using KnownIssueRollbackEvidence = UnnoticedRollbackTest;
+
+TEST_F(KnownIssueRollbackEvidence, AGatewayThatHasReadAValueReturnsNoOlderOne) {
+  start_and_save_snapshots({});
+  write_value("new");
+  ASSERT_EQ(read_value(), "new");
+  stop_members_and_writer();
+  start_snapshots();
+  expect_stale_read(read_value());
+}
+
+TEST_F(KnownIssueRollbackEvidence, AGatewayReturnsNoOlderValueLongAfterItsWrite) {
+  start_and_save_snapshots({});
+  write_value("new");
+  run_for(12s);
+  stop_members();
+  start_snapshots();
+  expect_stale_read(read_value(0));
+}
+
+TEST_F(KnownIssueRollbackEvidence, NoReadIsStaleOnceALateHolderHasRegistered) {
+  start_and_save_snapshots({7, 8});
+  delete_value();
+  stop_members_and_writer();
+  start_snapshots();
+  run_for(10s);
+  const Epoch epoch = fetch_map().epoch;
+  start_current_volumes();
+  while (fetch_map().nodes[current_nodes_[0]].boot_epoch <= epoch) run_for(100us);
+  expect_stale_read(read_value());
+  run_for(1s);
+  EXPECT_EQ(read_value(), kDeleted);
+}
+
+TEST_F(KnownIssueRollbackEvidence, NoReadIsStaleIfTheWritersGatewayReturnsWithinTwoSeconds) {
+  start_and_save_snapshots({});
+  delete_value();
+  stop_members();
+  cluster_->pause_process(cluster_->get_gateway_process(0));
+  start_snapshots();
+  expect_stale_read(read_value(/*gateway_index=*/1, /*timeout=*/1500ms));
+  cluster_->resume_process(cluster_->get_gateway_process(0));
+  run_for(1s);
+  EXPECT_EQ(read_value(), kDeleted);
+}
+
+// The two members stop between the shards and the commit.
+TEST_F(KnownIssueRollbackEvidence, MembersWithOnlyAShardOfTheWritePreventAStaleRead) {
+  config_.node_count = kGroupSize + 2;
+  start_and_save_snapshots();
+  const auto writer = run_task(get_objects().create_object(make_context(), Bytes(kKey), Layout::for_size(3))).value();
+  expect_ok(run_task(writer->write_stripe(0, "new", get_deadline())));
+  run_for(100ms);
+  for (const NodeId node : current_nodes_) kill_node(node);
+  expect_ok(run_task(writer->commit({}, get_deadline())));
+  stop_members_and_writer();
+  start_snapshots();
+  start_current_volumes();
+  expect_stale_read(read_value());
+}
+
+// One snapshot has a confirmed record that the other six lack, which shows that most of those were rolled back.
+TEST_F(KnownIssueRollbackEvidence, SnapshotsOfDifferentAgesWaitForTheSilentHolders) {
+  start_and_save_snapshots();
+  write_value("evidence", "other");
+  run_for(2ms);
+  cluster_->save_disk_snapshot(snapshot_nodes_[0]);
+  write_value("new");
+  stop_members_and_writer();
+  start_snapshots();
+  expect_stale_read(read_value());
+}
+
+// A node returns with the record of an acknowledged write, and erases it.
+using KnownIssueErasedRecord = UnnoticedRollbackTest;
+
+TEST_F(KnownIssueErasedRecord, AnUnconfirmedWriteSurvivesOnMembersThatReturnAfterTheWriteTimeout) {
+  shorten_collection();
+  start_and_save_snapshots();
+  write_value("new");
+  stop_members_and_writer();
+  clear_current_confirmations();
+  start_snapshots();
+  run_for(30s);
+  start_current_volumes();
+  run_for(10s);
+  expect_stale_read(read_value());
+}
+
+TEST_F(KnownIssueErasedRecord, AWriteSurvivesOnFormerHoldersThatReturnAfterTheWriteTimeout) {
+  shorten_collection();
+  config_.node_count = kGroupSize + 2;
+  start_and_save_snapshots();
+  write_value("new");
+  stop_members_and_writer();
+  replace_current_members();
+  start_current_volumes();
+  run_for(30s);
+  expect_stale_read(read_value());
+}
+
+TEST_F(KnownIssueErasedRecord, AnUnconfirmedDeleteSurvivesOnFormerMembers) {
+  config_.node_count = kGroupSize + 2;
+  start_and_save_snapshots();
+  delete_value();
+  stop_members_and_writer();
+  clear_current_confirmations();
+  replace_current_members();
+  start_current_volumes();
+  run_for(30s);
+  expect_stale_read(read_value());
+}
+
+}  // namespace
+}  // namespace tierq
