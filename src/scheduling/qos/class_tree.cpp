@@ -207,8 +207,9 @@ void ClassTree::charge_service(const Request& request, Duration service_time) {
   charge(background_, minimum);
   if (index == kRepair) {
     // Repair may stop waiting at any time, so a window can hold nothing but the wait for one debt and one more I/O.
+    // The slice's price is always charged, because the reservations were admitted for the rest of the disk's time.
     const double max_debt = floor_.rate * std::max(get_max_wait() - get_longest(), get_longest() / 2);
-    charge(floor_, std::min(0.0, floor_depth_ - std::min(cost, max_debt)));
+    charge(floor_, std::min(0.0, floor_depth_ - std::min(cost, std::max(max_debt, to_double(request.cost)))));
     floor_deficit_ = std::max(floor_deficit_ - cost, 0.0);
     charge(unreserved_repair_, minimum);
   }

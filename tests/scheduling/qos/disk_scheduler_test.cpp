@@ -180,6 +180,17 @@ TEST(ClassTree, RepairWaitsForLessThanASecondOnASlowDisk) {
   }
 }
 
+// The disks of scenarios/node-loss-1000.toml.
+TEST(ClassTree, LongSlicesAtTheirPriceLeaveThreeQuartersToReservations) {
+  DiskDriver disk;
+  disk.add_requests(20, IoClass::kGold, 130ms,
+                    {.tenant = 1, .is_reserved = true, .has_priority = true, .deadline = 0s});
+  disk.add_requests(1, IoClass::kRepair, 345ms);
+  disk.run_for(300s);
+  EXPECT_GT(disk.get_class_share(IoClass::kGold), 0.75);
+  EXPECT_GE(disk.get_class_share(IoClass::kRepair), 0.15);
+}
+
 TEST(ClassTree, ARaisedRepairRateTakesSpareTimeButNoReservedTime) {
   for (const bool reserved : {false, true}) {
     DiskDriver disk;
