@@ -103,7 +103,8 @@ class FrameS3Server final : public Listener {
   FrameS3Server(SimProcess& runtime, Gateway& gateway)
       : runtime_(runtime),
         objects_(gateway.get_objects()),
-        service_(runtime, gateway.get_objects(), s3::make_tenant_lookup(gateway)) {}
+        service_(runtime, gateway.get_objects(), s3::make_tenant_lookup(gateway),
+                 {.find_named_tenant = s3::make_named_tenant_lookup(gateway)}) {}
 
   Status listen(const std::string& address) {
     auto listener = runtime_.listen(address, [this](std::unique_ptr<Connection> connection) {

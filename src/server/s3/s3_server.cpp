@@ -14,10 +14,7 @@ s3::ServiceOptions make_service_options(const S3Config& config, const Gateway& g
   s3::ServiceOptions options{.domains = {s3::normalize_host(config.listen_address)},
                              .list_tenants = [&gateway] { return gateway.get_tenants().list_tenant_ids(); }};
   options.reporter = reporter;
-  options.find_named_tenant = [&gateway](std::string_view name) -> Result<const Tenant*> {
-    if (!gateway.is_ready()) return make_unready_error();
-    return gateway.get_tenants().find_by_name(name);
-  };
+  options.find_named_tenant = s3::make_named_tenant_lookup(gateway);
   for (const std::string& domain : config.domains) options.domains.push_back(s3::normalize_host(domain));
   return options;
 }
@@ -51,6 +48,13 @@ s3::TenantLookup s3::make_tenant_lookup(Gateway& gateway) {
     if (const Tenant* tenant = gateway.get_tenants().find_by_access_key(access_key)) return tenant;
     if (Status status = gateway.get_objects().check_keys_current(); !status.ok()) return status;
     return nullptr;
+  };
+}
+
+s3::TenantLookup s3::make_named_tenant_lookup(const Gateway& gateway) {
+  return [&gateway](std::string_view name) -> Result<const Tenant*> {
+    if (!gateway.is_ready()) return make_unready_error();
+    return gateway.get_tenants().find_by_name(name);
   };
 }
 

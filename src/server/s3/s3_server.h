@@ -15,8 +15,9 @@ class TenantReporter;
 
 namespace s3 {
 
-// `gateway` outlives the result.
+// These find a tenant by an access key, and by its name. `gateway` outlives the result.
 TenantLookup make_tenant_lookup(Gateway& gateway);
+TenantLookup make_named_tenant_lookup(const Gateway& gateway);
 
 }  // namespace s3
 

@@ -3,7 +3,7 @@ add_library(tierq_campaign STATIC campaign.cpp register_client.cpp storage_audit
             durability_checker.cpp gateway_faults.cpp outage_campaign.cpp retrying_client.cpp s3_connection.cpp
             partition_campaign.cpp
             race_campaign.cpp availability_campaign.cpp partial_faults.cpp quota_campaign.cpp part_campaign.cpp
-            volume_campaign.cpp rack_campaign.cpp zone_campaign.cpp reboot_campaign.cpp)
+            volume_campaign.cpp rack_campaign.cpp zone_campaign.cpp reboot_campaign.cpp configuration_campaign.cpp)
 target_include_directories(tierq_campaign PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(tierq_campaign PUBLIC tierq_sim_cluster tierq_check tierq_load tierq_registry tierq_monitoring)
 
@@ -47,6 +47,12 @@ set_tests_properties(FaultCampaign.quotas_seeds_1_to_3 KnownIssueLedgerLag.quota
                      FaultCampaign.quotas_seeds_5_to_16 PROPERTIES LABELS campaign)
 set_tests_properties(KnownIssueLedgerLag.quotas_seed_4
                      PROPERTIES PASS_REGULAR_EXPRESSION "got an error for lack of a measurement")
+
+foreach(seed RANGE 1 8)
+  add_test(NAME FaultCampaign.configurations_seed_${seed}
+           COMMAND fault_campaign --first-seed ${seed} --part configurations)
+  set_tests_properties(FaultCampaign.configurations_seed_${seed} PROPERTIES LABELS campaign)
+endforeach()
 
 foreach(part parts partitions)
   add_test(NAME FaultCampaign.${part} COMMAND fault_campaign --count 16 --part ${part})

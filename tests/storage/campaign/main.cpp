@@ -2,6 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "storage/campaign/configuration_campaign.h"
 #include "storage/campaign/quota_campaign.h"
 #include "storage/campaign/rack_campaign.h"
 #include "storage/campaign/volume_campaign.h"
@@ -29,8 +30,9 @@ int main(int argc, char** argv) {
   app.add_option("--first-seed", first_seed, "The first seed");
   app.add_option("--count", seed_count, "The number of consecutive seeds");
   app.add_option("--part", part, "The simulation to run for each seed")
-      ->check(CLI::IsMember({"all", "faults", "devices", "logs", "splits", "outages", "racks", "zones", "reboots",
-                             "races", "availability", "partitions", "forks", "quotas", "parts", "volumes"}));
+      ->check(
+          CLI::IsMember({"all", "faults", "devices", "logs", "splits", "outages", "racks", "zones", "reboots", "races",
+                         "availability", "partitions", "forks", "quotas", "parts", "volumes", "configurations"}));
   CLI11_PARSE(app, argc, argv);
 
   bool has_failed = false;
@@ -51,6 +53,7 @@ int main(int argc, char** argv) {
     run_part("partitions", tierq::campaign::run_partition_campaign);
     run_part("quotas", tierq::campaign::run_quota_campaign);
     run_part("parts", tierq::campaign::run_part_campaign);
+    run_part("configurations", tierq::campaign::run_configuration_campaign);
     run_part("forks", tierq::campaign::run_fork_campaign);
     run_part("volumes", tierq::campaign::run_volume_campaign);
   }

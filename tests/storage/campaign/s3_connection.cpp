@@ -22,8 +22,10 @@ Task<S3Response> send_s3_request(Runtime& runtime, const s3::DigestFactory& dige
   const TimePoint deadline = runtime.now() + timeout;
   request.fields["host"] = "127.0.0.1";
   request.fields["x-amz-content-sha256"] = "UNSIGNED-PAYLOAD";
-  s3::sign_request(digests, credentials, absl::FromUnixNanos(runtime.get_wall_time().time_since_epoch().count()),
-                   request.method, request.target, request.fields);
+  if (!credentials.access_key.empty()) {
+    s3::sign_request(digests, credentials, absl::FromUnixNanos(runtime.get_wall_time().time_since_epoch().count()),
+                     request.method, request.target, request.fields);
+  }
   std::string head = fmt::format("{} {} HTTP/1.1\r\n", request.method, request.target);
   for (const auto& [name, value] : request.fields) head += fmt::format("{}: {}\r\n", name, value);
   head += fmt::format("content-length: {}\r\n\r\n", request.body.size());

@@ -28,6 +28,7 @@ struct S3Response {
 };
 
 // Sends `request` over a connection of its own, which it closes after the response or after `timeout`.
+// It is unsigned if `credentials` are empty.
 Task<S3Response> send_s3_request(Runtime& runtime, const s3::DigestFactory& digests, std::string address,
                                  s3::Credentials credentials, S3Request request, Duration timeout);
 
