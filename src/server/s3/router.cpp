@@ -131,8 +131,10 @@ bool is_supported_field(const http::Field& field, const Route& route) {
   if (name == "if-match-size" || name == "if-match-last-modified-time") return route.handler == delete_object;
   if (name == "if-match-initiated-time") return route.handler == abort_multipart_upload;
   if (name == "tagging") return true;
-  if (name == "acl" && field.value == "public-read")
-    return route.handler == create_bucket || route.handler == put_bucket_acl;
+  if (name == "acl" && field.value == "public-read") {
+    return route.handler == create_bucket || route.handler == put_bucket_acl || route.handler == put_object ||
+           route.handler == copy_object || route.handler == create_multipart_upload;
+  }
   const auto* const neutral = std::ranges::find(kNeutralValues, name, &NeutralValues::name);
   return neutral != kNeutralValues.end() && contains_word(neutral->values, field.value);
 }

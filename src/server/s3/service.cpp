@@ -52,6 +52,14 @@ Status check_expected_owner(const Request& request, std::string_view tenant_name
   return absl::OkStatus();
 }
 
+// Objects have no ACLs, so public-read is accepted only where the bucket provides it.
+Task<Status> check_public_object_acl(Operation& operation) {
+  const auto access =
+      co_await operation.access.find_access(operation.identity.tenant, operation.get_name().bucket, /*is_signed=*/true);
+  if (!access.ok() || (*access)->is_public) co_return access.status();
+  co_return make_error(kNotImplemented, "objects have no ACLs, so public-read is accepted only in a public bucket");
+}
+
 // Clients split a large object into ranges or parts.
 bool is_part_of_transfer(const Request& request) {
   return request.find_field("range") || request.find_parameter("uploadId") || request.find_parameter("partNumber");
@@ -141,6 +149,9 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
   operation.reporter = reporter_;
   if (!request->find_field("x-amz-tagging").value_or("").empty()) {
     if (Status status = check_upgrade_finalized(operation.store, "tags"); !status.ok()) co_return status;
+  }
+  if (!request->get_name().key.empty() && request->find_field("x-amz-acl") == kPublicReadAcl) {
+    if (Status status = co_await check_public_object_acl(operation); !status.ok()) co_return status;
   }
   operation.store.set_options(*options);
   operation.store.set_traffic_class(identity->traffic_class);

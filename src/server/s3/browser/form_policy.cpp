@@ -46,7 +46,8 @@ class ConditionChecker {
 
   [[nodiscard]] Result<SizeRange> finish_checks() const {
     for (const auto& [name, value] : fields_) {
-      if (!checked_names_.contains(name) && !name.starts_with("x-ignore-"))
+      // A page computes the file's checksum after the policy is signed.
+      if (!checked_names_.contains(name) && !name.starts_with("x-ignore-") && !name.starts_with("x-amz-checksum-"))
         return make_error(kAccessDenied, fmt::format("the policy has no condition for the field \"{:.64}\"", name));
     }
     return sizes_;
@@ -88,7 +89,7 @@ Result<SizeRange> check_form_policy(const FormFields& fields, WallTime now) {
       !policy["expiration"].is_string() ||
       !absl::ParseTime(absl::RFC3339_full, policy["expiration"].get<std::string>(), &expiration, nullptr)) {
     return make_error(kInvalidPolicyDocument,
-                      "the policy must be JSON in Base64, with \"conditions\" and an \"expiration\" in ISO 8601");
+                      R"(the policy must be JSON in Base64, with "conditions" and an "expiration" in ISO 8601)");
   }
   if (expiration <= absl::FromUnixNanos(now.time_since_epoch().count()))
     return make_error(kAccessDenied, "the policy has expired");

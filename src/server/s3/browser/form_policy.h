@@ -19,7 +19,7 @@ struct SizeRange {
 };
 
 // Checks that the field "policy" has not expired, that its conditions hold, and that it has one for every field that
-// has an effect. Returns the sizes that it allows for the file.
+// has an effect, except checksums. Returns the sizes that it allows for the file.
 Result<SizeRange> check_form_policy(const FormFields& fields, WallTime now);
 
 }  // namespace tierq::s3

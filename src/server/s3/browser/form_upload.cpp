@@ -195,7 +195,7 @@ Task<Result<std::size_t>> FormUpload::read_body(std::span<char> buffer) {
     }
   }
   const std::string_view data = std::string_view(buffer_).substr(buffer_offset_);
-  const std::size_t size = std::min<std::uint64_t>({buffer.size(), unread_size_, data.size() - lookahead_size});
+  const auto size = std::min<std::uint64_t>({buffer.size(), unread_size_, data.size() - lookahead_size});
   if (is_streamed_ && (data.substr(0, size + lookahead_size).find(delimiter_) < size ||
                        (size == unread_size_ && data.substr(size) != delimiter_ + std::string(kFinalSuffix)))) {
     co_return make_error(kMalformedPostRequest,

@@ -1,6 +1,7 @@
 #include "server/s3/bucket/lifecycle_runner.h"
 
 #include "server/s3/multipart/upload_closer.h"
+#include "server/s3/object/pipeline.h"
 #include "server/s3/request/error.h"
 #include "server/s3/s3_limits.h"
 
@@ -12,6 +13,10 @@ constexpr Duration kPollInterval = 30min;
 
 // Between the listings of two tenants' configurations.
 constexpr Duration kListingDelay = 1s;
+
+// A pass retries a page through a short outage. After a longer one it waits for `kPollInterval`.
+constexpr Duration kPageRetryDelay = 5s;
+constexpr int kMaxPageAttemptCount = 6;
 
 // A pass evaluates the rules at the wall time, but that advances at most this many times as fast as a monotonic clock.
 // So a wall clock that jumps ahead expires nothing at once, and the time catches up after an outage.
@@ -28,7 +33,7 @@ class LifecycleRunner::Pass {
   Task<Status> run_steps(LifecycleCursor cursor) {
     Status status = co_await store_cursor(cursor);
     while (status.ok() && cursor.step < 2 * lifecycle_.rules.size()) {
-      const Result<std::optional<Bytes>> next_key = co_await visit_page(cursor);
+      const Result<std::optional<Bytes>> next_key = co_await visit_page_with_retries(cursor);
       if (!next_key.ok()) co_return next_key.status();
       cursor = next_key->has_value() ? LifecycleCursor{cursor.step, **next_key} : LifecycleCursor{cursor.step + 1};
       if (next_key->has_value()) status = co_await store_cursor(cursor);
@@ -55,6 +60,16 @@ class LifecycleRunner::Pass {
                                                          : absl::AlreadyExistsError("the lifecycle rules have changed");
   }
 
+  Task<Result<std::optional<Bytes>>> visit_page_with_retries(LifecycleCursor cursor) {
+    for (int attempt = 1;; ++attempt) {
+      Result<std::optional<Bytes>> next_key = co_await visit_page(cursor);
+      const Status& status = next_key.status();
+      const bool is_transient = is_busy(status) || absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status);
+      if (!is_transient || attempt == kMaxPageAttemptCount) co_return next_key;
+      co_await sleep_for(store_.get_runtime(), kPageRetryDelay);
+    }
+  }
+
   // Yields the start of the step's next page.
   Task<Result<std::optional<Bytes>>> visit_page(LifecycleCursor cursor) {
     const LifecycleRule& rule = lifecycle_.rules[cursor.step / 2];
@@ -68,28 +83,48 @@ class LifecycleRunner::Pass {
     Result<ListPage> page =
         co_await store_.list_objects({std::max(prefix, cursor.next_key), get_prefix_end(prefix)}, kMaxListSize);
     if (!page.ok()) co_return page.status();
-    for (const KeyedRecord& entry : page->objects) {
-      const Status status = co_await (has_uploads ? expire_upload(rule, entry) : expire_object(rule, entry));
-      if (!status.ok()) co_return status;
-    }
+    std::erase_if(page->objects, [&](const KeyedRecord& entry) {
+      return !(has_uploads ? is_upload_expired(rule, entry.record) : is_object_expired(rule, entry.record));
+    });
+    if (Status status = co_await expire_entries(page->objects, has_uploads); !status.ok()) co_return status;
     co_return std::move(page->next_key);
   }
 
+  [[nodiscard]] bool is_object_expired(const LifecycleRule& rule, const Record& record) const {
+    const Result<ObjectMetadata> object = decode_stored<ObjectMetadata>(record.metadata);
+    return object.ok() && rule.is_object_expired(*object, lifecycle_.rule_time);
+  }
+
+  [[nodiscard]] bool is_upload_expired(const LifecycleRule& rule, const Record& record) const {
+    const Result<UploadMetadata> upload = decode_upload_metadata(record.metadata);
+    return upload.ok() && rule.is_upload_expired(upload->creation_time, lifecycle_.rule_time);
+  }
+
+  // While the tenant has a long queue, concurrent deletes would only delay its other requests.
+  Task<Status> expire_entries(const std::vector<KeyedRecord>& entries, bool has_uploads) {
+    Pipeline<Status> deletes(store_.get_runtime());
+    Status status;
+    for (const KeyedRecord& entry : entries) {
+      while (deletes.get_size() >= (store_.has_long_queue() ? 1 : kMaxConcurrentExpiryCount))
+        status.Update(co_await deletes.take_result());
+      if (!status.ok()) break;
+      deletes.start_task(has_uploads ? expire_upload(entry) : expire_object(entry));
+    }
+    while (deletes.get_size() > 0) status.Update(co_await deletes.take_result());
+    co_return status;
+  }
+
   // The delete is conditional on the listed version, so it never removes a newer object.
-  Task<Status> expire_object(const LifecycleRule& rule, const KeyedRecord& entry) {
-    const Result<ObjectMetadata> object = decode_stored<ObjectMetadata>(entry.record.metadata);
-    if (!object.ok() || !rule.is_object_expired(*object, lifecycle_.rule_time)) co_return absl::OkStatus();
+  Task<Status> expire_object(const KeyedRecord& entry) {
     if (Status status = co_await check_rules_current(); !status.ok()) co_return status;
     const Status status =
         co_await runner_.collector_.delete_object_version(store_, parse_object_key(entry.key), entry.record);
     co_return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
   }
 
-  Task<Status> expire_upload(const LifecycleRule& rule, const KeyedRecord& entry) {
+  Task<Status> expire_upload(const KeyedRecord& entry) {
     const Result<UploadKey> key = parse_upload_key(entry.key);
-    const Result<UploadMetadata> upload = decode_upload_metadata(entry.record.metadata);
-    if (!key.ok() || !upload.ok() || !rule.is_upload_expired(upload->creation_time, lifecycle_.rule_time))
-      co_return absl::OkStatus();
+    if (!key.ok()) co_return absl::OkStatus();
     if (Status status = co_await check_rules_current(); !status.ok()) co_return status;
     co_return (co_await runner_.collector_.abort_upload(store_, runner_.buckets_, key->name, key->upload_id)).status();
   }

@@ -11,6 +11,9 @@ namespace tierq::s3 {
 // From the end of one pass over a bucket's rules to the start of the next, at least.
 inline constexpr Duration kLifecycleInterval = 6h;
 
+// Of one pass. Each delete waits for a lookup and a commit.
+inline constexpr std::size_t kMaxConcurrentExpiryCount = 16;
+
 // Applies lifecycle rules, and deletes the configurations of deleted buckets. Every gateway thread watches the rules of
 // all tenants, and claims a pass by a conditional write of their key. docs/s3-format.md has the steps.
 class LifecycleRunner {

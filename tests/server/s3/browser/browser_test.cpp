@@ -132,6 +132,22 @@ TEST_F(BrowserTest, OnlyAPublicBucketServesAnonymousReads) {
   EXPECT_EQ(run_call(read, 1).get_outcome(), "AccessDenied");
 }
 
+TEST_F(BrowserTest, AnObjectAcceptsPublicReadOnlyInAPublicBucket) {
+  const Fields acl{{"x-amz-acl", "public-read"}};
+  const std::vector<Call> calls{{"PUT", "/bucket/key", "data", acl},
+                                {"PUT", "/bucket/copy", "", {*acl.begin(), {"x-amz-copy-source", "bucket/key"}}},
+                                {"POST", "/bucket/key?uploads=", "", acl},
+                                make_form({{"acl", "public-read"}}, "data", R"(,{"acl":"public-read"})")};
+  for (const Call& call : calls) EXPECT_EQ(get_outcome(call), "NotImplemented") << call.target;
+  make_bucket_public();
+  for (const Call& call : calls) EXPECT_LT(run_call(call).status, 300) << call.target;
+}
+
+TEST_F(BrowserTest, AFormsChecksumIsVerifiedWithoutACondition) {
+  EXPECT_EQ(get_outcome(make_form({{"x-amz-checksum-crc32", "rfPzYw=="}}, "other")), "BadDigest");
+  EXPECT_EQ(get_outcome(make_form({{"x-amz-checksum-crc32", "rfPzYw=="}}, "data")), "204");
+}
+
 TEST_F(BrowserTest, ADelayedAnonymousReadSeesNoObjectOfThePrivateBucket) {
   make_bucket_public();
   store.get_delay = [](Step step, const Bytes& key) {

@@ -91,14 +91,25 @@ TEST_F(LifecycleTest, AWallClockThatJumpsAheadExpiresNothing) {
   EXPECT_EQ(count_keys("o"), 1);
 }
 
-TEST_F(LifecycleTest, APassStopsWhenItsRulesAreDeleted) {
-  put_objects(20);
+TEST_F(LifecycleTest, APassDeletesConcurrently) {
+  put_objects(160);
+  store.max_page_size = 100;
+  store.get_delay = [](Step step, const Bytes& /*key*/) { return step == Step::kDelete ? 100ms : 1ms; };
   put_rule("", kPastDate);
-  ASSERT_TRUE(simulator.run_until([&] { return count_keys("o") < 20; }, 1s));
+  simulator.run_for(2s);
+  EXPECT_EQ(count_keys("o"), 0);
+}
+
+TEST_F(LifecycleTest, APassStopsWhenItsRulesAreDeleted) {
+  put_objects(200);
+  store.max_page_size = 200;
+  put_rule("", kPastDate);
+  ASSERT_TRUE(simulator.run_until([&] { return count_keys("o") < 200; }, 1s));
   ASSERT_EQ(run_call({"DELETE", "/bucket?lifecycle="}, 1).status, 204);
   const std::size_t object_count = count_keys("o");
+  ASSERT_GT(object_count, 2 * kMaxConcurrentExpiryCount);
   simulator.run_for(24h);
-  EXPECT_GE(count_keys("o") + 1, object_count);
+  EXPECT_GE(count_keys("o") + kMaxConcurrentExpiryCount, object_count);
   EXPECT_EQ(get_outcome({"GET", "/bucket?lifecycle="}), "NoSuchLifecycleConfiguration");
 }
 
@@ -112,6 +123,17 @@ TEST_F(LifecycleTest, AnotherGatewayFinishesAPassThroughFaults) {
     return ++step_count % 23 == 0 ? absl::UnavailableError("") : absl::OkStatus();
   };
   simulator.run_for(kLifecycleInterval - 1h);
+  EXPECT_EQ(count_keys("o"), 0);
+}
+
+TEST_F(LifecycleTest, AFailedDeleteDelaysAPassOnlyBriefly) {
+  put_objects(60);
+  int delete_count = 0;
+  store.get_fault = [&](Step step, const Bytes& /*key*/) {
+    return step == Step::kDelete && ++delete_count % 7 == 0 ? absl::UnavailableError("") : absl::OkStatus();
+  };
+  put_rule("", kPastDate);
+  simulator.run_for(2min);
   EXPECT_EQ(count_keys("o"), 0);
 }
 
