@@ -13,9 +13,10 @@ Task<> erase_membership_interval(NodeState node, MembershipInterval membership_i
     if (!page.ok()) co_return;
     const Status handover_status = co_await hand_over_records(node, membership_interval.group, page->records);
     if (!handover_status.ok()) co_return;
-    const Membership* current = node.memberships.find_membership(membership_interval.group);
     RecordStore::Batch batch;
     for (const KeyedRecord& entry : page->records) {
+      // By key, because the group may have been split during the handover.
+      const Membership* current = node.memberships.find_membership(node.memberships.locate_key(entry.key).get_group());
       const Result<Version> current_version =
           current == nullptr ? Version{} : node.records.get_latest_version(current->membership_interval, entry.key);
       node.records.stage_erasure(batch, membership_interval, entry.key,

@@ -195,6 +195,13 @@ TEST_F(FormerHolderTest, HandsOverADelete) {
   EXPECT_EQ(read_after_return(), kDeleted);
 }
 
+TEST_F(FormerHolderTest, HandsOverADeleteBeforeTheUpgradeIsFinalized) {
+  config_.controller.initial_format_version = kPreviousFormatVersion;
+  start_and_save_snapshots();
+  delete_value();
+  EXPECT_EQ(read_after_return(), kDeleted);
+}
+
 TEST_F(FormerHolderTest, HandsOverASmallObjectWithItsCopy) {
   start_and_save_snapshots({0, 8});
   write_value("new");
