@@ -633,6 +633,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1690](1690-cost-per-call.md) The cost per call
 - [1691](1691-idle-processes.md) Work that does not depend on requests
 - [1710](1710-confirmation-and-replay.md) A second commit round, and a gateway that remembers
+- [1815](1815-the-cases-of-an-unnoticed-rollback.md) The cases of an unnoticed rollback
 - [1730](1730-what-grows-with-the-cluster.md) What grows with the cluster, and why repair raises the tail on slow disks
 - [1740](1740-catching-up-from-a-change-log.md) Catching up from a change log
 - [1741](1741-stop-check-and-rollout.md) The stop check, and rollouts
