@@ -654,6 +654,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1701](1701-ceph-and-minio-on-devices.md) Ceph and MinIO on the same devices
 - [1720](1720-three-holes-in-the-lease-and-the-secrets.md) Frozen members, replaced processes and chosen secrets (not in the tree)
 - [1781](1781-tags-expiry-and-browsers.md) Tags, expiry and browsers
+- [1830](1830-classes-and-large-objects.md) Classes and large objects
 - [1840](1840-the-manual.md) The layout of the manual
 - [1800](1800-the-floors-debt-on-slow-disks.md) The floor's debt on disks that are slow by design
 - [1801](1801-losing-a-machine-again.md) Losing a machine at peak, on separate machines

@@ -41,7 +41,8 @@ class ClassFigures {
 };
 
 // Small reads at 120 per second, and from 10 s on a batch job that saturates the tenant.
-std::string make_tenant_tables(std::string_view policy, std::string_view interactive_policy) {
+std::string make_tenant_tables(std::string_view policy, std::string_view interactive_policy,
+                               std::string_view batch_size = "1MiB") {
   return fmt::format(R"(
 [[tenants]]
 name = "web"
@@ -58,10 +59,10 @@ name = "batch"
 load = "saturate"
 start = "10s"
 read_fraction = 0.8
-sizes = {{ "1MiB" = 1 }}
+sizes = {{ "{}" = 1 }}
 key_skew = 0.0
 )",
-                     policy, interactive_policy);
+                     policy, interactive_policy, batch_size);
 }
 
 constexpr std::string_view kSaturatingNeighbor = R"(
@@ -86,6 +87,12 @@ TEST(TrafficClass, IsolatesInteractiveReadsUnderTheTenantsLimit) {
   run.expect_exercised({"limit"});
   expect_isolated(run);
   EXPECT_GT(run.get_completed_rate("web", {14s, 24s}), 0.95 * 600);
+}
+
+TEST(TrafficClass, IsolatesInteractiveReadsFromObjectsOfSeveralStripes) {
+  const SimulatedRun run(make_scenario("25s", make_tenant_tables("limit = 600", "", "8MiB")));
+  run.expect_exercised({"limit"});
+  expect_isolated(run);
 }
 
 TEST(TrafficClass, IsolatesInteractiveReadsWhenTheReservationIsTheLimit) {
@@ -184,6 +191,27 @@ key_skew = 0.0
   EXPECT_NEAR(figures.get_rate("web-0/reserved", {3s, 33s}), 412 + (488.0 / 4), 15);
   EXPECT_NEAR(figures.get_rate("web-0/heavy", {3s, 33s}), 488.0 * 3 / 4, 15);
   EXPECT_NEAR(figures.get_rate("web-0/heavy", {36s, 46s}), 900, 30);
+}
+
+TEST(TrafficClass, LimitsEveryStripeOfAnObject) {
+  for (const std::string_view read_fraction : {"0.0", "1.0"}) {
+    SCOPED_TRACE(read_fraction);
+    const SimulatedRun run(make_scenario("25s", fmt::format(R"(
+[[tenants]]
+name = "web"
+limit = 1000
+[[tenants.classes]]
+name = "limited"
+limit = 200
+load = "saturate"
+read_fraction = {}
+sizes = {{ "8MiB" = 1 }}
+key_skew = 0.0
+)",
+                                                            read_fraction)));
+    run.expect_exercised({"limit"});
+    EXPECT_NEAR(ClassFigures(run).get_rate("web-0/limited", {5s, 25s}), 200, 20);
+  }
 }
 
 TEST(TrafficClass, GivesItsTenantNoMoreThanItsWeight) {

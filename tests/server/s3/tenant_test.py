@@ -134,6 +134,14 @@ class TenantTest(unittest.TestCase):
         self.s3.put_bucket_acl(Bucket="bucket", ACL="private")
         self.assertEqual(get_url_status(url), 403)
 
+    def test_every_stripe_of_an_upload_waits_for_its_class(self):
+        run_tenant_command("class", "set", self.tenant, "batch", "--limit", "20")
+        client = create_client(self.add_key("--class", "batch"))
+        reply = client.put_object(Bucket="bucket", Key="large", Body=pathlib.Path("input/stripes").read_bytes())
+        fields = reply["ResponseMetadata"]["HTTPHeaders"]
+        self.assertEqual(fields["x-tierq-wait-cause"], "class_limit")
+        self.assertGreater(int(fields["x-tierq-wait-ms"]), 1000)
+
     def test_a_class_at_its_limit_is_reported(self):
         pathlib.Path("tenants.toml").write_text(
             f"[[tenant]]\nname = '{self.tenant}'\nreservation = 100\nlimit = 400\n"

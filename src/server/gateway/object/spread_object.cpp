@@ -40,7 +40,9 @@ class TailStripeAccess {
                         .is_overtaking = context.is_overtaking,
                         .max_deadline = context.max_deadline,
                         .cancellation = context.cancellation,
-                        .is_quota_exempt = context.is_quota_exempt},
+                        .is_quota_exempt = context.is_quota_exempt,
+                        .traffic_class = context.traffic_class,
+                        .wait = context.wait},
             .io_class = object_.requester.io_class,
             .kind = kind,
             .start_time = get_runtime().now()};
