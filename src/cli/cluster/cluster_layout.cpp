@@ -60,9 +60,9 @@ Result<ClusterLayout> ClusterLayout::load(const std::filesystem::path& directory
   // Not kNotFound, which would let the caller create a new cluster over this one.
   const Result<config::LocalClusterConfig> settings = config::load_cluster_file(state / kSettingsFile);
   if (!settings.ok()) return absl::FailedPreconditionError(settings.status().message());
-  const Result<std::string> secret = config::load_secret_file(state / kSecretFile);
+  const Result<std::string> secret = config::read_secret_file(state / kSecretFile);
   if (!secret.ok()) return absl::FailedPreconditionError(secret.status().message());
-  const Result<std::string> token = config::load_secret_file(state / kAdminTokenFile);
+  const Result<std::string> token = config::read_secret_file(state / kAdminTokenFile);
   if (!token.ok() && !absl::IsNotFound(token.status())) return absl::FailedPreconditionError(token.status().message());
   layout.admin_token = token.value_or("");
   layout.config = *settings;

@@ -117,13 +117,17 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(RealRuntime& runtime, 
   if (!lock.ok()) return lock.status();
   Result<ClusterLayout> layout = ClusterLayout::load(directory);
   if (absl::IsNotFound(layout.status())) {
-    layout = ClusterLayout{.directory = std::filesystem::absolute(directory).lexically_normal(),
-                           .secret = config::generate_secret_text(runtime)};
+    layout = ClusterLayout{.directory = std::filesystem::absolute(directory).lexically_normal()};
   }
   status = layout.ok() ? reconcile_config(*layout, config) : layout.status();
   if (status.ok()) status = check_not_running_copy(*layout);
   if (!status.ok()) return status;
-  const bool needs_restart = layout->config.tls != config.tls || layout->admin_token.empty();
+  bool needs_restart = layout->config.tls != config.tls;
+  for (std::string* secret : {&layout->secret, &layout->admin_token}) {
+    if (config::is_generated_secret(*secret)) continue;
+    *secret = config::generate_secret_text(runtime);
+    needs_restart = true;
+  }
   // The entries of added processes stay after a failure, and so do their counts.
   std::optional<config::LocalClusterConfig> earlier_config;
   if (has_any_etcd_data(*layout)) {
@@ -132,7 +136,6 @@ Result<std::unique_ptr<LocalCluster>> LocalCluster::start(RealRuntime& runtime, 
     earlier_config->gateway_count = config.gateway_count;
   }
   layout->config = std::move(config);
-  if (layout->admin_token.empty()) layout->admin_token = config::generate_secret_text(runtime);
 
   std::unique_ptr<LocalCluster> cluster(
       new LocalCluster(runtime, std::move(*lock), std::move(*layout), std::move(options)));
@@ -168,8 +171,8 @@ Status LocalCluster::prepare_tls(bool needs_restart) {
   if ((needs_restart || !has_certificate) &&
       std::ranges::any_of(layout_.processes, [&](const ProcessEntry& entry) { return is_running(entry.id); })) {
     return absl::FailedPreconditionError(
-        "the running processes have an earlier version, admin token, certificate or value of tls: run `tierq cluster "
-        "down` and then `tierq cluster up`");
+        "the running processes have an earlier version, secret, admin token, certificate or value of tls: run "
+        "`tierq cluster down` and then `tierq cluster up`");
   }
   const Status status = has_certificate ? absl::OkStatus() : write_loopback_certificate(files);
   return status.ok() ? runtime_.enable_tls(layout_.get_internal_tls_files()) : status;

@@ -45,6 +45,8 @@ Result<ClusterAccess> find_access(AdminOptions& options) {
   }
   const char* token = std::getenv("TIERQ_ADMIN_TOKEN");
   if (token == nullptr) return absl::InvalidArgumentError("no admin token: set TIERQ_ADMIN_TOKEN or pass --token-file");
+  if (!config::is_generated_secret(token))
+    return absl::InvalidArgumentError("`tierq secret generate` did not write the token in TIERQ_ADMIN_TOKEN");
   return ClusterAccess{.controller_addresses = options.controller_addresses, .admin_token = token};
 }
 

@@ -28,8 +28,7 @@ Result<std::string> load_key(const CLI::App& command) {
   if (!path.ok()) return path.status();
   Result<std::string> key = config::load_secret_file(*path);
   if (!key.ok()) return to_input_error(key.status());
-  if (config::is_generated_secret(*key)) return key;
-  return absl::InvalidArgumentError(fmt::format("`tierq secret generate` did not write the backup key in {}", *path));
+  return key;
 }
 
 }  // namespace

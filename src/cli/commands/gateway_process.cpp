@@ -15,7 +15,6 @@
 #include "cli/cluster/cpu_affinity.h"
 #include "cli/commands/command.h"
 #include "cli/commands/role_process.h"
-#include "cli/commands/secret_guard.h"
 #include "cli/config/role_config.h"
 #include "runtime/completion.h"
 #include "scheduling/registry/policies.h"
@@ -226,12 +225,10 @@ Status run_gateway(const std::filesystem::path& config_file) {
     status = threads.emplace_back(first).start_thread(*file, index);
   if (!status.ok()) return status;
 
-  const SecretGuard secret_guard(first.runtime, "a gateway on " + boost::asio::ip::host_name(), file->gateway.access);
   status = serve_until_stopped(
       first.runtime, monitoring::make_routes(*first.gateway, [&] { return collect_snapshots(first, threads); }),
       file->monitoring,
       fmt::format("{} (native) and {} (S3), threads = {}", first.gateway->get_address(), s3_address, thread_count));
-  status.Update(secret_guard.get_fatal_error());
   if (status.ok()) first.runtime.run_task(drain_process(first, threads, file->drain_timeout));
   cache_writer.join();
   return status;

@@ -42,7 +42,7 @@ Task<Status> write_backup(AdminClient& admin, bool json, std::string path, const
       std::filesystem::exists(file) && !std::filesystem::is_regular_file(file)) {
     co_return absl::InvalidArgumentError(fmt::format("{} is not a regular file, so a backup cannot replace it", path));
   }
-  if (const auto secret = config::load_secret_file(*target); secret.ok() && config::is_generated_secret(*secret)) {
+  if (config::load_secret_file(*target).ok()) {
     co_return absl::InvalidArgumentError(
         fmt::format("{} holds a secret or a key, so a backup cannot replace it", path));
   }

@@ -7,7 +7,6 @@
 #include "cli/commands/gateway_process.h"
 #include "cli/commands/output.h"
 #include "cli/commands/role_process.h"
-#include "cli/commands/secret_guard.h"
 #include "cli/config/role_config.h"
 #include "control/consensus/etcd/etcd_store.h"
 #include "runtime/signal.h"
@@ -36,24 +35,12 @@ Status run_controller(const std::filesystem::path& config_file) {
   }
   const auto store = make_etcd_store(runtime, runtime.get_io_context(), file->etcd_addresses, file->etcd_tls);
   if (!store.ok()) return store.status();
-  ControllerConfig& config = file->controller;
-  config.secret_status = check_secrets_generated(
-      "the controller at " + (config.advertised_address.empty() ? config.listen_address : config.advertised_address),
-      {{"secret_file", config.cluster_secret},
-       {"alternate_secret_file", config.alternate_secret},
-       {"admin_token_file", config.admin_token},
-       {"monitoring.token_file", file->monitoring.token}});
+  const ControllerConfig& config = file->controller;
   const auto started = Controller::start(config, runtime, **store);
   if (!started.ok()) return started.status();
   Controller& controller = **started;
-  const SecretGuard secret_guard(runtime, config.secret_status, config.cluster_secret, [&] {
-    std::vector addresses = {controller.get_address(), controller.get_leader_address()};
-    std::erase(addresses, "");
-    return addresses;
-  });
-  const Status status = serve_until_stopped(runtime, monitoring::make_routes(controller), file->monitoring,
-                                            controller.get_address(), config.admin_token);
-  return status.ok() ? secret_guard.get_fatal_error() : status;
+  return serve_until_stopped(runtime, monitoring::make_routes(controller), file->monitoring, controller.get_address(),
+                             config.admin_token);
 }
 
 // A node that has exited leaves its data directory free for the right volume.
@@ -157,11 +144,9 @@ Status run_node(const std::filesystem::path& config_file, bool is_empty_disk) {
   TaskScope scope;
   scope.spawn(stop_at_fatal_error(runtime, **node));
   scope.spawn(withdraw_declarations(runtime, **node, *file));
-  const SecretGuard secret_guard(runtime, fmt::format("node {}", file->node.id), file->node.access);
   const std::string address = (*node)->get_address();
   Status status = serve_until_stopped(runtime, monitoring::make_routes(**node), file->monitoring,
                                       address.empty() ? "no node port until its volume has space" : address);
-  status.Update(secret_guard.get_fatal_error());
   return status.ok() ? (*node)->get_fatal_error() : status;
 }
 

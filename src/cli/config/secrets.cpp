@@ -34,24 +34,28 @@ Status create_secret_file(Runtime& runtime, const std::filesystem::path& path) {
   return write_private_file(path, generate_secret_text(runtime) + "\n", /*sync=*/true);
 }
 
-Result<std::string> load_secret_file(const std::filesystem::path& path) {
-  constexpr std::size_t kMinSecretLength = 16;
+Result<std::string> read_secret_file(const std::filesystem::path& path) {
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
   Result<std::string> secret = read_file(path, 4 * kKiB);
   if (!secret.ok()) return secret;
   if (Status status = check_private_file(path); !status.ok()) return status;
   if (secret->starts_with(kByteOrderMark)) secret->erase(0, kByteOrderMark.size());
   absl::StripAsciiWhitespace(&*secret);
-  if (secret->size() < kMinSecretLength) {
-    return absl::InvalidArgumentError(fmt::format("the secret in {} has {} characters; expected at least {}",
-                                                  path.string(), secret->size(), kMinSecretLength));
-  }
-  if (secret->find(kSecretPrefix) != std::string::npos && !is_generated_secret(*secret)) {
+  return secret;
+}
+
+Result<std::string> load_secret_file(const std::filesystem::path& path) {
+  Result<std::string> secret = read_secret_file(path);
+  if (!secret.ok() || is_generated_secret(*secret)) return secret;
+  if (secret->find(kSecretPrefix) != std::string::npos) {
     return absl::InvalidArgumentError(
         fmt::format("the secret in {} fails its checksum: expected the one line that `tierq secret generate` wrote",
                     path.string()));
   }
-  return secret;
+  return absl::InvalidArgumentError(
+      fmt::format("`tierq secret generate` did not write the secret in {}. In a cluster of 0.6.0, replace it before "
+                  "the upgrade",
+                  path.string()));
 }
 
 }  // namespace tierq::config

@@ -114,7 +114,6 @@ enum class MessageType : std::uint8_t {
 
   // Upgrades, served by controllers: 190 to 194.
   kFinalizeUpgrade = 190,
-  kReportUpgradeBlocker = 191,
 
   // Disks: 210 to 214.
   kListDisks = 210,

@@ -277,10 +277,6 @@ class ControllerProcess final : public Controller {
             responder.send_error(status);
             return;
           }
-          if (!config_.secret_status.ok() && get_map().is_upgrade_finalized() && get_map().groups.empty()) {
-            responder.send_error(config_.secret_status);
-            return;
-          }
           terms_.find_prober()->record_failures(heartbeat.failing_nodes);
           if (const Result<bool> counts = terms_.find_prober()->check_heartbeat(heartbeat); !counts.value_or(false)) {
             counts.ok() ? responder.send_reply({.interval = kProbedHeartbeatInterval})
@@ -427,10 +423,6 @@ class ControllerProcess final : public Controller {
       const Status status = upgrade_.check_finalizable();
       status.ok() ? get_leader().queue_request(request, responder) : responder.send_error(status);
       terms_.notify_work();
-    });
-    server_.register_handler<control::ReportUpgradeBlocker>([this](auto request, auto responder) {
-      upgrade_.record_blocker(std::move(request.description));
-      responder.send_reply({upgrade_.is_finalized()});
     });
   }
 

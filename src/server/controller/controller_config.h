@@ -17,9 +17,6 @@ struct ControllerConfig {
   std::string admin_token;             // If it is empty, nobody can administer the cluster.
   std::string key_prefix = "/tierq/";  // Of all keys in the consensus store.
 
-  // Not OK if one of those secrets was chosen instead of generated. A new cluster refuses its nodes with this error.
-  Status secret_status;
-
   // These take effect once, when the cluster is created.
   DiskProfile disk_profile;
   std::uint32_t initial_node_count = kGroupSize;  // The groups are created when this many nodes are up.

@@ -464,10 +464,13 @@ TEST_F(CliTest, BackupIsEncryptedAndOutlivesTheControllersAndTheirSecrets) {
       << output;
 
   EXPECT_EQ(run_commands(R"(echo 'correct horse battery staple' > "$DIR/state/secret"
-      if run_tierq cluster up; then while run_tierq status --timeout 1s; do sleep 0.1; done; fi
-      cat "$DIR"/*/log)"),
-            0);
-  EXPECT_THAT(output, HasSubstr("tierq: `tierq secret generate` did not write the secret_file of the controller"));
+      tierq config check controller "$DIR/controller-0/config.toml" || run_tierq cluster up
+      grep ^tierq_v1_ "$DIR/state/secret"; grep AWS_SECRET earlier-env | grep -Ff - "$DIR/env")"),
+            0)
+      << output;
+  EXPECT_THAT(output, HasSubstr("`tierq secret generate` did not write the secret in"));
+  EXPECT_EQ(run_script("TIERQ_ADMIN_TOKEN=correct-horse-battery-staple tierq status --controllers 127.0.0.1:1"), 2);
+  EXPECT_THAT(output, HasSubstr("did not write the token in TIERQ_ADMIN_TOKEN"));
 }
 
 TEST_F(CliTest, BackupReplacesTheTargetOfASymbolicLink) {

@@ -4,6 +4,8 @@
 
 #include "base/config/files.h"
 #include "cli/config/role_config.h"
+#include "cli/config/secrets.h"
+#include "runtime/real/real_runtime.h"
 #include "support/temporary_directory.h"
 
 namespace tierq::config {
@@ -14,7 +16,8 @@ using testing::HasSubstr;
 class CertificateFileTest : public testing::TestWithParam<std::string> {
  protected:
   void SetUp() override {
-    ASSERT_TRUE(write_private_file(get_path("secret"), "0123456789abcdef").ok());
+    RealRuntime runtime;
+    ASSERT_TRUE(create_secret_file(runtime, get_path("secret")).ok());
     const std::string command = "openssl req -x509 -newkey ed25519 -noenc -subj /CN=test 2>/dev/null -keyout '" +
                                 get_path("key.pem").string() + "' -out '" + get_path("certificate.pem").string() + "'";
     ASSERT_EQ(std::system(command.c_str()), 0);  // NOLINT(cert-env33-c,concurrency-mt-unsafe)

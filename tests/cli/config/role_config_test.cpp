@@ -11,7 +11,7 @@ namespace {
 
 using testing::HasSubstr;
 
-constexpr const char* kSecret = "0123456789abcdef";
+constexpr const char* kSecret = "tierq_v1_0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef536540ab";
 constexpr const char* kNodeText = "id = 3\ndata_directory = 'data'\nsecret_file = 'secret'\n";
 
 class RoleConfigTest : public testing::Test {
@@ -124,14 +124,33 @@ TEST_F(RoleConfigTest, TellsGeneratedSecretsFromChosenAndDamagedOnes) {
   const std::string secret = generate_secret_text(runtime);
   EXPECT_NE(secret, generate_secret_text(runtime));
   EXPECT_TRUE(is_generated_secret(load_secret_file(write_file("a", "\xEF\xBB\xBF" + secret + "\r\n\r\n")).value()));
-  EXPECT_FALSE(is_generated_secret(kSecret));
+  EXPECT_FALSE(is_generated_secret("correct horse battery staple"));
   for (const std::string& text : {secret.substr(0, 40), secret + "0", '"' + secret + '"', "secret = " + secret})
     EXPECT_THAT(get_message(load_secret_file(write_file("a", text)).status()), HasSubstr("fails its checksum"));
   EXPECT_TRUE(absl::IsAlreadyExists(create_secret_file(runtime, directory.get_path() / "secret")));
 }
 
-TEST_F(RoleConfigTest, RejectsWeakOrExposedSecret) {
-  EXPECT_THAT(get_message(load_secret_file(write_file("short", "abc")).status()), HasSubstr("at least 16"));
+// Each handshake would show a MAC under the secret, against which its receiver could test guesses.
+TEST_F(RoleConfigTest, NoRoleAcceptsAChosenSecret) {
+  write_file("chosen", "correct horse battery staple");
+  const auto is_refused = HasSubstr("`tierq secret generate` did not write the secret in");
+  const std::string alternate = "secret_file = 'secret'\nalternate_secret_file = 'chosen'\n";
+  const auto load_controller = [&](const std::string& lines) {
+    return get_message(
+        load_controller_file(write_file("a", "listen = 'a:1'\netcd = ['127.0.0.1:1']\n" + lines)).status());
+  };
+  for (const std::string& lines : {std::string("secret_file = 'chosen'\n"), alternate}) {
+    const std::string text = lines + "controllers = ['a:1']\n";
+    EXPECT_THAT(get_message(load_node_file(write_file("a", text + "id = 3\ndata_directory = 'data'")).status()),
+                is_refused);
+    EXPECT_THAT(get_message(load_gateway_file(write_file("a", text)).status()), is_refused);
+    EXPECT_THAT(load_controller(lines), is_refused);
+  }
+  for (const std::string key : {"admin_token_file", "monitoring.token_file"})
+    EXPECT_THAT(load_controller("secret_file = 'secret'\n" + key + " = 'chosen'"), is_refused);
+}
+
+TEST_F(RoleConfigTest, RejectsExposedSecret) {
   std::filesystem::permissions(directory.get_path() / "secret", std::filesystem::perms::others_read,
                                std::filesystem::perm_options::add);
   const std::string error = get_message(load_node("controllers = ['a:1']").status());

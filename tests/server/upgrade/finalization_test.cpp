@@ -1,6 +1,5 @@
 // Clients and servers with the release number 0 stand in for the processes of 0.6.0.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "bench/sim_cluster/sim_cluster.h"
 #include "control/client/messages.h"
@@ -26,11 +25,12 @@ struct TruncatedRequest {
 
 class FinalizationTest : public testing::Test {
  protected:
-  void start_cluster(ControllerConfig controller = {.initial_format_version = kPreviousFormatVersion}) {
-    cluster_.emplace(SimClusterConfig{.node_count = 9, .controller = std::move(controller)}, *policy_);
+  void start_cluster() {
+    cluster_.emplace(
+        SimClusterConfig{.node_count = 9, .controller = {.initial_format_version = kPreviousFormatVersion}}, *policy_);
     earlier_client_.emplace(get_simulator().get_supervisor(), cluster_->get_access().cluster_secret);
     earlier_client_->set_release_number(0);
-    start_status_ = cluster_->start(10s);
+    ASSERT_TRUE(cluster_->start(10s).ok());
   }
 
   Simulator& get_simulator() { return cluster_->get_simulator(); }
@@ -51,7 +51,6 @@ class FinalizationTest : public testing::Test {
   std::unique_ptr<Policy> policy_ = make_policy("tierq").value();
   std::optional<SimCluster> cluster_;
   std::optional<rpc::Client> earlier_client_;
-  Status start_status_;
 };
 
 TEST_F(FinalizationTest, NamesEachRunningProcessOfThePreviousRelease) {
@@ -132,35 +131,6 @@ TEST_F(FinalizationTest, RefusesReleasesBeforeThePreviousOneAtAnyTime) {
   EXPECT_EQ(call_as_earlier_release(node, TruncatedRequest<CommitRecord>{}), kObsoleteReleaseError);
   EXPECT_NE(call_as_earlier_release(node, ReadRecord{}), kObsoleteReleaseError);
   EXPECT_NE(call_as_earlier_release(node, ReadRecord{.accepts_joining = true}), kObsoleteReleaseError);
-}
-
-TEST_F(FinalizationTest, AChosenSecretBlocksTheFinalizationAndIsRefusedAfterIt) {
-  start_cluster();
-  const auto report_blocker = [&] {
-    rpc::Peer& leader = cluster_->get_rpc_client().get_peer(get_leader().get_address());
-    const control::ReportUpgradeBlocker request{"node 3 has a chosen secret"};
-    return get_simulator().run_task(rpc::call(leader, request, get_simulator().now() + 1s)).value();
-  };
-  EXPECT_FALSE(report_blocker().is_finalized);
-  EXPECT_THAT(get_message(finalize_upgrade()), HasSubstr("node 3 has a chosen secret"));
-  get_simulator().run_for(5s);
-  ASSERT_TRUE(finalize_upgrade().ok());
-  EXPECT_TRUE(report_blocker().is_finalized);
-}
-
-TEST_F(FinalizationTest, NoNewClusterFormsWithAChosenSecret) {
-  start_cluster({.secret_status = absl::PermissionDeniedError("the secret was chosen")});
-  EXPECT_FALSE(start_status_.ok());
-  EXPECT_EQ(get_message(cluster_->get_node(0).get_fatal_error()), "the secret was chosen");
-}
-
-using KnownIssueChosenSecret = FinalizationTest;
-
-// Each handshake of such a cluster shows a MAC under the secret, against which its receiver can test guesses.
-TEST_F(KnownIssueChosenSecret, NoUnfinalizedClusterServesWithAChosenSecret) {
-  start_cluster({.secret_status = absl::PermissionDeniedError("the secret was chosen"),
-                 .initial_format_version = kPreviousFormatVersion});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(start_status_.ok()), "start_status_");
 }
 
 }  // namespace

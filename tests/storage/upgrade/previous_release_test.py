@@ -104,26 +104,24 @@ def check_failure(command, expected_text):
     assert result.returncode != 0 and expected_text in result.stderr, result
 
 
-def rotate_secrets(cluster):
+def rotate_secrets(cluster, previous_program):
+    """The next restart drops the earlier secret."""
     state = cluster.directory / "state"
     (state / "admin-token").unlink()
-    for name in ["admin-token", "next-secret"]:
+    (state / "secret").rename(state / "earlier-secret")
+    for name in cluster.processes:
+        cluster.set_secrets(name, "earlier-secret")
+    for name in ["admin-token", "secret"]:
         subprocess.run([cluster.program, "secret", "generate", state / name], check=True)
-    for secrets in [("secret", "next-secret"), ("next-secret", "secret")]:
-        cluster.restart_processes(cluster.processes, cluster.program, *secrets)
-    last_names = ["controller-0", "node-0", "gateway-0"]
-    cluster.restart_processes(sorted(cluster.processes.keys() - last_names), cluster.program, "next-secret")
-    for process in ["the controller at", "node 0", "a gateway on"]:
-        cluster.check_finalization_refused(f"did not write the alternate_secret_file of {process}")
-    cluster.restart_processes(last_names, cluster.program, "next-secret")
+    for secrets in [("earlier-secret", "secret"), ("secret", "earlier-secret")]:
+        cluster.restart_processes(cluster.processes, previous_program, *secrets)
+    for name in ["controller-0", "node-0", "gateway-0"]:
+        check_failure(cluster.make_command(name, cluster.program), "`tierq secret generate` did not write")
 
 
 def check_refusals_after_finalization(cluster, previous_program):
     with cluster.replace_process("node-0", cluster.program):
         check_failure(cluster.make_command("node-0", previous_program), "the storage has format version 5")
-        cluster.set_secrets("node-0", "next-secret", "secret")
-        check_failure(cluster.make_command("node-0", cluster.program), "tierq: `tierq secret generate` did not write")
-        cluster.set_secrets("node-0", "next-secret")
     for name, log_name, expected_text in [("gateway-0", "controller-1", "accepts no earlier release"),
                                           ("controller-0", "controller-0", "cannot follow the log")]:
         with cluster.replace_process(name, cluster.program):
@@ -149,19 +147,19 @@ def check_long_outages(cluster, previous_program):
 
 def upgrade_cluster(cluster, previous_program):
     names = list(cluster.processes)
+    print("Replacing the secrets", flush=True)
+    rotate_secrets(cluster, previous_program)
     cluster.check_finalization_refused("runs 0.6.0")
     print("Upgrading", flush=True)
-    cluster.restart_processes(names[:names.index("node-9")], cluster.program)
+    cluster.restart_processes(names[:names.index("node-9")], cluster.program, "secret")
     check_long_outages(cluster, previous_program)
-    cluster.restart_processes(names[names.index("node-9"):], cluster.program)
+    cluster.restart_processes(names[names.index("node-9"):], cluster.program, "secret")
     print("Returning to the previous release", flush=True)
     cluster.run_command("tenant", "add", "added")
     cluster.restart_processes(reversed(names), previous_program)
     Cluster(previous_program, cluster.directory).run_command("tenant", "show", "added")
     print("Upgrading again", flush=True)
     cluster.restart_processes(names, cluster.program)
-    print("Replacing the secrets", flush=True)
-    rotate_secrets(cluster)
     for name, blocker in [("node-3", "node 3 at"), ("gateway-1", "a gateway on 127.0.0.1 runs 0.6.0"),
                           ("controller-2", "controller")]:
         wait_until(lambda: not cluster.run_json_command("status")["upgrade"]["blockers"], "expiry of the blockers")
@@ -193,7 +191,6 @@ def check_upgrade(previous, cluster):
 
     print("Restoring the backup of the previous release", flush=True)
     cluster.stop_children()
-    (cluster.directory / "state/next-secret").replace(cluster.directory / "state/secret")
     restore_backup(cluster, cluster.directory / "state.backup")
     assert cluster.run_json_command("status")["upgrade"]["finalized"]
     write_count = sum(load.write_count for load in cluster.loads.values())
@@ -210,7 +207,7 @@ def main():
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as cleanup:
         previous = Cluster(options.previous_program, pathlib.Path(directory))
         write_state(previous.directory, options.first_port, controller_count=3, gateway_count=2)
-        cleanup.callback(previous.run_command, "cluster", "down")
+        cleanup.callback(Cluster(options.program, previous.directory).run_command, "cluster", "down")
         previous.run_command("cluster", "up")
         cluster = RollingCluster(options.program, previous.directory)
         cleanup.callback(cluster.stop_children)

@@ -14,7 +14,6 @@ namespace {
 constexpr Duration kBlockerTimeout = 4s;
 
 constexpr std::size_t kMaxListedBlockerCount = 8;
-constexpr const char* kReleaseSuffix = " runs 0.6.0";
 
 template <typename Request>
 std::optional<Request> decode_request(const rpc::EarlierReleaseRequest& request) {
@@ -47,12 +46,9 @@ bool is_obsolete(const rpc::EarlierReleaseRequest& request) {
 Status UpgradeTracker::check_request(const rpc::EarlierReleaseRequest& request) {
   if (is_finalized()) return absl::UnauthenticatedError(kFinalizedReleaseError);
   if (is_obsolete(request)) return absl::UnauthenticatedError(kObsoleteReleaseError);
-  if (const std::optional<std::string> sender = identify_sender(request)) record_blocker(*sender + kReleaseSuffix);
+  if (const std::optional<std::string> sender = identify_sender(request))
+    blocker_expiries_[*sender + " runs 0.6.0"] = runtime_.now() + kBlockerTimeout;
   return absl::OkStatus();
-}
-
-void UpgradeTracker::record_blocker(std::string description) {
-  blocker_expiries_[std::move(description)] = runtime_.now() + kBlockerTimeout;
 }
 
 void UpgradeTracker::update_role(bool is_leader) {
@@ -64,9 +60,6 @@ void UpgradeTracker::update_role(bool is_leader) {
 UpgradeStatus UpgradeTracker::get_status() const {
   UpgradeStatus status{.is_finalized = map_.is_upgrade_finalized()};
   for (const auto& [description, expiry] : blocker_expiries_) status.blockers.push_back(description);
-  // The operator replaces the programs before the secrets.
-  std::ranges::sort(status.blockers, {},
-                    [](std::string_view text) { return std::pair(!text.ends_with(kReleaseSuffix), text); });
   if (status.blockers.size() > kMaxListedBlockerCount) {
     status.blockers.resize(kMaxListedBlockerCount);
     status.blockers.push_back(fmt::format("and {} more", blocker_expiries_.size() - kMaxListedBlockerCount));

@@ -18,9 +18,6 @@ class UpgradeTracker {
   // Records the sender as a blocker, and fails if the cluster does not accept its release.
   Status check_request(const rpc::EarlierReleaseRequest& request);
 
-  // A blocker expires unless it is recorded again.
-  void record_blocker(std::string description);
-
   // Call at every tick. Only a leader hears from all processes.
   void update_role(bool is_leader);
 
