@@ -7,6 +7,19 @@ constexpr Duration kPollInterval = 1s;
 constexpr Duration kPassInterval = 10min;  // After a pass that met an unreadable shard.
 constexpr Duration kIoTimeout = 24h;
 
+// The migration yields to the merges of a restarted node, but a group that cannot catch up must not prevent it.
+constexpr Duration kCatchUpTimeout = 1min;
+constexpr Duration kCatchUpPollInterval = 20ms;
+
+Task<> wait_until_caught_up(NodeState node) {
+  const auto is_restarted = [&](GroupId group) {
+    return node.memberships.find_membership(group)->state == MemberState::kRestarted;
+  };
+  const TimePoint deadline = node.runtime.now() + kCatchUpTimeout;
+  while (node.runtime.now() < deadline && std::ranges::any_of(node.memberships.get_unsynced_groups(), is_restarted))
+    co_await sleep_for(node.runtime, kCatchUpPollInterval);
+}
+
 }  // namespace
 
 ShardMigrator::ShardMigrator(NodeState node) : node_(node) {
@@ -19,6 +32,7 @@ Task<> ShardMigrator::migrate_disk(std::uint8_t disk_index) {
   if (!get_shards().has_shard_values()) co_return;
   // The last shards that were written as values are in the catalog after this.
   if (!(co_await node_.write_records({})).ok()) co_return;
+  co_await wait_until_caught_up(node_);
   while (!co_await run_pass(disk_index)) co_await sleep_for(node_.runtime, kPassInterval);
   get_shards().finish_migration();
 }
