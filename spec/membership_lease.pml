@@ -2,12 +2,16 @@
 //
 // The group has five members. A read needs three with leases or any four, and a salvage two survivors. The other three
 // run on, but can be cut off at any time. They share one lease, which stands for the latest of theirs. Messages are
-// delayed for any time, and a leader can be deposed without noticing. Neither a gateway nor a granting leader has a
-// clock. The clocks of FROZEN of the three members stand still.
+// delayed for any time, and a leader can be deposed without noticing. A granting leader has no clock. The clocks of
+// FROZEN of the three members stand still. So does that of the gateway, unless GATEWAY_LEASE is defined.
 //
 // check: -DFROZEN=0
 // check: -DFROZEN=2
+// check: -DFROZEN=3 -DGATEWAY_LEASE
 // planted-bug: -DFROZEN=3
+// planted-bug: -DFROZEN=3 -DGATEWAY_LEASE -DTRUST_DOWN_MEMBERS
+// planted-bug: -DFROZEN=3 -DGATEWAY_LEASE -DTRUST_WITH_LATER_MAP
+// planted-bug: -DFROZEN=3 -DGATEWAY_LEASE -DRENEW_WITHOUT_WRITE
 // planted-bug: -DFROZEN=0 -DIGNORE_LEASE
 // planted-bug: -DFROZEN=0 -DSKIP_WAIT
 // planted-bug: -DFROZEN=0 -DSTART_AT_REPLY
@@ -16,7 +20,11 @@
 // planted-bug: -DFROZEN=0 -DACCEPT_WITH_OLD_MAP
 
 #define LEASE 1
+#ifdef GATEWAY_LEASE
+#define MAX_TIME 3
+#else
 #define MAX_TIME 4
+#endif
 
 byte time = 1;
 
@@ -87,6 +95,40 @@ proctype controller(bit id) {
   od
 }
 
+#ifdef GATEWAY_LEASE
+byte gateway_expiry;
+bool is_up_at_gateway = true;  // The three members, in the gateway's map.
+bit gateway_epoch;
+
+// The lease starts once the gateway has the map of the leader's write, or a later one.
+active proctype gateway() {
+  byte send_time;
+  do
+  :: send_time = time;
+     atomic {
+       if
+       :: is_up_at_gateway = (down_time == 0); gateway_epoch = is_salvaged
+#ifdef RENEW_WITHOUT_WRITE
+       :: leader == 1  // The deposed leader answers with its own map.
+#endif
+       fi;
+       gateway_expiry = send_time + LEASE;
+       send_time = 0
+     }
+  od
+}
+
+#ifdef TRUST_DOWN_MEMBERS
+#define TRUSTS_LEASES (time < gateway_expiry && gateway_epoch == 0)
+#elif defined(TRUST_WITH_LATER_MAP)
+#define TRUSTS_LEASES (time < gateway_expiry && is_up_at_gateway)
+#else
+#define TRUSTS_LEASES (time < gateway_expiry && is_up_at_gateway && gateway_epoch == 0)
+#endif
+#else
+#define TRUSTS_LEASES true
+#endif
+
 // The read starts after the salvage, so the two survivors refuse its group epoch, and it cannot get four replies.
 active proctype reader() {
   byte member, leased_count;
@@ -99,7 +141,7 @@ active proctype reader() {
       leased_count = leased_count + (member_epoch == 0 && (time < expiry || (member < FROZEN && expiry > 0)))
 #endif
     }
-    assert(leased_count < 3)
+    assert(leased_count < 3 || !TRUSTS_LEASES)
   }
 }
 

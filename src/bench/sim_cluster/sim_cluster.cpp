@@ -116,6 +116,7 @@ void SimCluster::kill_process(SimProcess& process, CrashKind kind) {
   if (NodeHost* host = find_host(nodes_, process)) {
     host->role.reset();
     host->storage.reset();
+    if (kind != CrashKind::kKill) ++host->boot_count;
   }
   if (GatewayHost* host = find_host(gateways_, process)) {
     host->s3_server.reset();
@@ -224,6 +225,7 @@ Status SimCluster::start_role(NodeHost& host) {
     return std::vector<DiskLocation>(initial_count + host.added_disk_count, {.path = "mount"});
   };
   config.disk_source = std::make_shared<DiskSource>(DiskSource{list_disks(), list_disks});
+  config.lock_id = host.boot_count;
   config.listen_address = make_address(*host.process);
   config.access = access_;
   if (config_.rack_count > 0) config.rack = fmt::format("rack-{}", host.id % config_.rack_count);

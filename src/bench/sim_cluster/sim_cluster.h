@@ -159,6 +159,7 @@ class SimCluster {
     bool is_declared_empty = false;
     std::uint8_t added_disk_count = 0;
     std::optional<std::string> rack;
+    std::uint64_t boot_count = 1;  // Of the machine.
     std::unique_ptr<SimStorage> storage;
     std::unique_ptr<Node> role;
   };

@@ -16,6 +16,7 @@
 #include "server/controller/controller.h"
 #include "server/node/node.h"
 #include "server/node/startup/storage_reopener.h"
+#include "storage/engine/lock_id.h"
 #include "storage/engine/rocks_storage.h"
 #include "storage/store/node_metadata.h"
 
@@ -138,6 +139,7 @@ Status run_node(const std::filesystem::path& config_file, bool is_empty_disk) {
     if (std::exchange(is_empty_disk, false)) {
       if (Status status = check_storage_unused(opened, file->data_directory); !status.ok()) return status;
     }
+    file->node.lock_id = get_lock_id(file->data_directory);
     return Node::start(file->node, runtime, opened, **policy);
   });
   if (!node.ok()) return node.status();

@@ -64,10 +64,23 @@ class MapClient {
   // whose replies since `start` include one from a node that had replied before.
   [[nodiscard]] bool has_stalled_since(TimePoint start) const { return stall_time_ > start; }
 
-  // A node's membership lease; see control/placement/salvage.h. It is required before the upgrade is finalized too,
-  // because a node that is cut off does not learn of the finalization.
+  // The process's membership lease; see control/placement/salvage.h. It is required before the upgrade is finalized
+  // too, because a process that is cut off does not learn of the finalization.
   void extend_lease(TimePoint expiry) { lease_expiry_ = std::max(lease_expiry_, expiry); }
   [[nodiscard]] bool lacks_lease(TimePoint now) const { return now >= lease_expiry_; }
+
+  // From now on, the leases of nodes count only while this process has one too. See `LeaseRenewer`.
+  void require_own_lease() { requires_own_lease_ = true; }
+  [[nodiscard]] bool trusts_leases() const { return !requires_own_lease_ || !lacks_lease(client_.get_runtime().now()); }
+
+  // Whether the lease of `node` counts for a read that has started, and that has the group epoch of the current map.
+  [[nodiscard]] bool trusts_lease(NodeId node) const {
+    return !requires_own_lease_ || (map_.nodes[node].up && trusts_leases());
+  }
+
+  // Of a node: an earlier process of it may still serve reads under a lease. See `PredecessorTracker`.
+  void set_predecessor_lease_expiry(TimePoint expiry) { predecessor_lease_expiry_ = expiry; }
+  [[nodiscard]] bool has_leased_predecessor() const { return client_.get_runtime().now() < predecessor_lease_expiry_; }
 
   // While this is not null, each attempt of a lookup or listing must pass it first.
   [[nodiscard]] ReadBarrier* get_read_barrier() const { return read_barrier_; }
@@ -104,6 +117,8 @@ class MapClient {
   ClockMonitor clock_monitor_;
   TimePoint stall_time_ = TimePoint::min();
   TimePoint lease_expiry_ = TimePoint::min();
+  TimePoint predecessor_lease_expiry_ = TimePoint::min();
+  bool requires_own_lease_ = false;
   ReadBarrier* read_barrier_ = nullptr;
   std::vector<rpc::Peer*> peers_;  // By node id; null until first use.
   std::vector<std::function<void()>> listeners_;

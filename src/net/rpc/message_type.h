@@ -103,6 +103,9 @@ enum class MessageType : std::uint8_t {
   kDiscardRecords = 162,
   kAdoptNode = 163,
 
+  // The lease of a gateway, served by controllers: 177 to 179.
+  kRenewLease = 177,
+
   // Lost groups, served by controllers: 180 to 184.
   kListLostGroups = 180,
   kAbandonGroups = 181,

@@ -259,6 +259,9 @@ class ControllerProcess final : public Controller {
   void register_cluster_handlers() {
     register_feed(map_server_, control::FeedKind::kMap, rpc::Access::kClusterOrAdmin);
     register_feed(tenant_server_, control::FeedKind::kTenants, rpc::Access::kCluster);
+    register_leader_handler<control::RenewLease>(
+        rpc::Access::kCluster,
+        [this](auto /*request*/, const auto& responder) { get_leader().get_leases().queue_renewal(responder); });
     server_.register_handler<control::FindLeader>(
         [this](const control::FindLeader& request, const auto& responder) {
           if (request.was_answered) terms_.record_contact();

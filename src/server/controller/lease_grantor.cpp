@@ -32,11 +32,17 @@ void LeaseGrantor::begin_write(TimePoint now) {
   next_round_time_ = now + kMinRoundInterval;
   entries_.resize(map_.nodes.size());
   const auto is_heard = [&](NodeId node) { return entries_[node].arrival_time >= now - kMaxHeartbeatAge; };
-  if (!map_.groups.empty() && 2 * count_slots(map_, is_heard) <= map_.groups.size() * kGroupSize) return;
+  if (!map_.groups.empty() && 2 * count_slots(map_, is_heard) <= map_.groups.size() * kGroupSize) {
+    for (const auto& responder : std::exchange(queued_renewals_, {}))
+      responder.send_error(absl::UnavailableError("the leader hears no majority of the slots"));
+    return;
+  }
+  pending_renewals_ = std::exchange(queued_renewals_, {});
   for (Entry& entry : entries_) entry.pending_start = entry.requested_start;
 }
 
 void LeaseGrantor::finish_write() {
+  for (const auto& responder : std::exchange(pending_renewals_, {})) responder.send_reply({map_.epoch});
   entries_.resize(map_.nodes.size());
   for (std::size_t id = 0; id < entries_.size(); ++id) {
     const std::optional<Duration> start = std::exchange(entries_[id].pending_start, std::nullopt);

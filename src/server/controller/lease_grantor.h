@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "control/client/lease_renewer.h"
 #include "control/client/messages.h"
 
 namespace tierq {
@@ -27,6 +28,9 @@ class LeaseGrantor {
 
   Lease record_heartbeat(const control::Heartbeat& heartbeat, TimePoint now);
 
+  // The same for a gateway, whose reply waits for that write.
+  void queue_renewal(const rpc::Responder<control::RenewLease>& responder) { queued_renewals_.push_back(responder); }
+
   // Call before a write that only the leader can make, and after it has succeeded.
   void begin_write(TimePoint now);
   void finish_write();
@@ -43,6 +47,8 @@ class LeaseGrantor {
 
   const ClusterMap& map_;
   std::vector<Entry> entries_;  // By node.
+  std::vector<rpc::Responder<control::RenewLease>> queued_renewals_;
+  std::vector<rpc::Responder<control::RenewLease>> pending_renewals_;  // Of the write in progress.
   TimePoint next_round_time_ = TimePoint::min();
 };
 

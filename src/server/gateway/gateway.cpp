@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "control/client/lease_renewer.h"
 #include "control/client/replica_loader.h"
 #include "control/client/report_sender.h"
 #include "control/client/tenant_poller.h"
@@ -149,6 +150,7 @@ class ObjectGateway final : public Gateway {
   rpc::Client client_;
   rpc::Server server_;
   MapClient maps_;
+  LeaseRenewer lease_renewer_{maps_};
   std::map<TenantId, TenantPolicy> early_policies_;  // Those that arrived before the map.
   TenantClient tenants_;
   TenantPoller tenant_poller_{maps_, tenants_};

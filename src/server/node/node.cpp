@@ -10,6 +10,7 @@
 #include "server/node/startup/disk_volumes.h"
 #include "server/node/startup/node_supervisor.h"
 #include "server/node/startup/peer_connections.h"
+#include "server/node/startup/predecessor_tracker.h"
 #include "server/node/startup/store_succession.h"
 #include "server/node/startup/upgrade_guard.h"
 #include "server/node/startup/volume_adoption.h"
@@ -265,6 +266,7 @@ class StorageNode final : public Node {
   ControlReplicas replicas_;
   VolumeAdoption adoption_{runtime_, storage_, metadata_, request_restart_};
   std::vector<std::uint64_t> process_ids_;
+  PredecessorTracker predecessors_{config_, storage_, maps_, get_process_id()};
   WriteCountExchange write_counts_;
   std::optional<HeartbeatSender> heartbeats_;
   std::optional<NodeServices> services_;

@@ -23,6 +23,9 @@ struct NodeConfig {
   bool is_declared_empty = false;  // Lets storage that has never been used replace this node's earlier storage.
   bool is_declared_moved = false;  // Lets used storage register at another address than the map records.
 
+  // Of the lock that the process holds on its storage: no two running processes have the same id. 0 if it is unknown.
+  std::uint64_t lock_id = 0;
+
   // Connects to the other nodes after the start instead of on first use. Not worth the sockets within one machine.
   bool connects_ahead = false;
 

@@ -44,6 +44,7 @@ struct MergeReply {
 
   // Set with `changed_keys` by a member that answers `ListChanges` and `FetchRecords`.
   std::optional<ChangeLogInfo> change_log;
+  bool has_leased_predecessor = false;  // See `MapClient`. A joining member fills it in too.
 };
 
 // Asks for one page of records. If the page has `digest`, the reply leaves it out. Without `digest`, it is a copy.

@@ -216,6 +216,7 @@ Task<Result<RecordPage>> list_once(MapClient& maps, const ListRange& range, std:
         maps.synchronize_with(static_cast<NodeId>(outcome->tag));
       if (!outcome->result.ok()) continue;
       maps.record_node_time(static_cast<NodeId>(outcome->tag), outcome->result->node_time);
+      outcome->result->lacks_lease |= !maps.trusts_lease(static_cast<NodeId>(outcome->tag));
       replies[outcome->tag] = std::move(*outcome->result);
     } else if (has_quorum_everywhere(map, replies) && (!is_quorum_only || have_all_voted(map, replies))) {
       co_return co_await confirm_page(maps, merge_replies(replies, range, max_count), range, deadline);

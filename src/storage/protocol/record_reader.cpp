@@ -123,7 +123,7 @@ class LookupRound {
     }
     if (reply_count_++ == 0) first_reply_time_ = runtime_.now();
     maps_.record_node_time(nodes_[index], reply->node_time);
-    unleased_count_ += reply->lacks_lease ? 1 : 0;
+    unleased_count_ += reply->lacks_lease || !trusted_[index] ? 1 : 0;
     shards_[index] = reply->shard;
     members_without_space_[index] = reply->refuses_new_keys;
     cpu_delay_.merge_maximum(reply->cpu_delay);
@@ -246,6 +246,7 @@ class LookupRound {
       if (asked_[index] || (!include_unusable && !check_disk_usable(maps_, disk))) continue;
       asked_.set(index);
       nodes_[index] = disk.node;
+      trusted_[index] = maps_.trusts_lease(disk.node);
       request_.notice = index < options_.notified_count ? options_.notice : IoNotice{};
       calls_.start_call(index, maps_.get_node_peer(disk.node), request_);
       // A new member may not vote yet, and its refusal would cost a second round trip.
@@ -282,7 +283,9 @@ class LookupRound {
   [[nodiscard]] std::size_t get_initial_count() const {
     const bool is_striped_write = options_.notice.write_cost > Cost{} && options_.notified_count == kGroupSize;
     if (request_.verify || request_.fence || (is_striped_write && options_.expect_waits)) return kGroupSize;
-    return options_.goal == LookupGoal::kShardLoad && !options_.expect_small ? get_stripe_member_count() : kReadQuorum;
+    const std::size_t quorum = maps_.trusts_leases() ? kReadQuorum : kCommitQuorum;
+    const bool reads_stripe = options_.goal == LookupGoal::kShardLoad && !options_.expect_small;
+    return reads_stripe ? std::max(quorum, get_stripe_member_count()) : quorum;
   }
 
   [[nodiscard]] std::size_t get_required_count() const {
@@ -405,6 +408,7 @@ class LookupRound {
   std::size_t awaiting_count_ = 0;
   std::array<Version, kGroupSize> claims_{};
   std::bitset<kGroupSize> asked_;
+  std::bitset<kGroupSize> trusted_;  // Their leases count.
   std::bitset<kGroupSize> answered_;
   std::bitset<kGroupSize> mismatched_;
   std::bitset<kGroupSize> members_without_space_;

@@ -1,7 +1,6 @@
-#include <gtest/gtest-spi.h>
-
 #include <ranges>
 
+#include "control/client/lease_renewer.h"
 #include "control/placement/salvage.h"
 #include "server/health/health_fixture.h"
 
@@ -61,6 +60,13 @@ class MembershipLeaseTest : public HealthFixture {
     return run_task(cluster_->get_gateway(1).get_objects().head_object(make_old_context(), key_)).status();
   }
 
+  void restart_old_nodes(int node_count, CrashKind kind) {
+    for (const NodeId node : old_nodes_ | std::views::take(node_count)) {
+      cluster_->kill_process(cluster_->get_node_process(node), kind);
+      restart_node(node);
+    }
+  }
+
   void kill_controllers() {
     for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
       cluster_->kill_process(cluster_->get_controller_process(index));
@@ -118,26 +124,67 @@ TEST_F(MembershipLeaseTest, FrozenClocksOfTheGatewayAndFourNodesCauseNoStaleRead
   EXPECT_FALSE(read_on_old_side().ok());
 }
 
-using KnownIssueLease = MembershipLeaseTest;
-
-TEST_F(KnownIssueLease, AGatewayWithARunningClockNoticesFrozenMembers) {
+TEST_F(MembershipLeaseTest, AGatewayWithARunningClockNoticesFrozenMembers) {
   partition_old_nodes();
   for (const NodeId node : old_nodes_) cluster_->get_node_process(node).freeze();
   change_old_nodes(NodeAction::kDeclareLost);
   ASSERT_TRUE(wait_until_key_deleted());
   for (const NodeId node : old_nodes_) cluster_->get_node_process(node).resume();
   run_for(200ms);
-  const bool is_stale = read_on_old_side().ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_stale), "is_stale");
+  EXPECT_FALSE(read_on_old_side().ok());
 }
 
 // In a container platform, the earlier processes can still run behind a partition.
-TEST_F(KnownIssueLease, EmptyNodesAtTheSameAddressesTakeNoWriteWithinTheLease) {
+TEST_F(MembershipLeaseTest, EmptyNodesAtTheSameAddressesTakeNoWriteWithinTheLease) {
   const TimePoint start_time = cluster_->get_simulator().now();
   for (const NodeId node : old_nodes_) restart_node(node, RestartDisk::kEmpty);
   ASSERT_TRUE(wait_until_key_deleted());
-  const Duration elapsed = cluster_->get_simulator().now() - start_time;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(elapsed, kLeaseDuration), "kLeaseDuration");
+  EXPECT_GE(cluster_->get_simulator().now() - start_time, kLeaseDuration);
+}
+
+// A volume under another kernel may be a copy. A second restart does not end the wait for the first process.
+TEST_F(MembershipLeaseTest, VolumesUnderOtherLocksServeNothingWithinTheLease) {
+  const TimePoint start_time = cluster_->get_simulator().now();
+  restart_old_nodes(5, CrashKind::kPowerLoss);
+  run_for(1s);
+  restart_old_nodes(5, CrashKind::kKill);
+  ASSERT_TRUE(wait_until([&] { return read_on_old_side().ok(); }));
+  EXPECT_GE(cluster_->get_simulator().now() - start_time, kLeaseDuration);
+}
+
+TEST_F(MembershipLeaseTest, NoWriteWaitsForProcessesThatHaveReleasedTheirLocksOrAreNoReadQuorum) {
+  for (const auto& [node_count, kind] : {std::pair(6, CrashKind::kKill), std::pair(4, CrashKind::kPowerLoss)}) {
+    restart_old_nodes(node_count, kind);
+    run_for(1s);
+    const TimePoint start_time = cluster_->get_simulator().now();
+    expect_ok(client_->delete_key(0));
+    EXPECT_LT(cluster_->get_simulator().now() - start_time, 1s);
+  }
+}
+
+TEST_F(MembershipLeaseTest, AGatewayWithALeaseTrustsNoLeaseOfANodeThatIsDown) {
+  MapClient maps(cluster_->get_rpc_client(), cluster_->get_access());
+  const LeaseRenewer renewer(maps);
+  const NodeId node = *old_nodes_.begin();
+  EXPECT_FALSE(maps.trusts_leases());
+  ASSERT_TRUE(wait_until([&] { return maps.trusts_leases(); }));
+  EXPECT_TRUE(maps.trusts_lease(node));
+  cluster_->get_node_process(node).freeze();
+  run_for(kLeaseDuration);
+  EXPECT_TRUE(maps.trusts_leases());
+  EXPECT_FALSE(maps.trusts_lease(node));
+}
+
+TEST_F(MembershipLeaseTest, AGatewayKeepsItsLeaseThroughTheLossOfTheLeader) {
+  MapClient maps(cluster_->get_rpc_client(), cluster_->get_access());
+  const LeaseRenewer renewer(maps);
+  ASSERT_TRUE(wait_until([&] { return maps.trusts_leases(); }));
+  for (const CrashKind kind : {CrashKind::kKill, CrashKind::kPowerLoss}) {
+    SimProcess& leader = cluster_->get_controller_process(cluster_->find_leader().value());
+    cluster_->kill_process(leader, kind);
+    EXPECT_FALSE(wait_until([&] { return !maps.trusts_leases(); }, 2 * kLeaseDuration));
+    expect_ok(cluster_->restart_process(leader));
+  }
 }
 
 TEST_F(MembershipLeaseTest, FiveMembersServeReadsAndListingsOnlyWhileTheyHaveLeases) {

@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::uint32_t kKeyCount = 30;
 constexpr std::size_t kMaxCutOffCount = 6;  // Every group keeps three survivors.
-constexpr std::size_t kMaxFrozenCount = 4;  // The fault model in docs/developers/failures.md.
+constexpr std::size_t kMaxFrozenCount = 4;  // Beside a frozen gateway: the fault model in docs/developers/failures.md.
 constexpr Duration kReadInterval = 250ms;
 constexpr Duration kConvergenceTimeout = 120s;
 
@@ -94,9 +94,13 @@ class PartitionRun {
   }
 
   void freeze_clocks() {
-    client_.excuse_pending_requests(0);
-    frozen_processes_.push_back(&cluster_.get_gateway_process(0));
-    for (const NodeId node : nodes_ | std::views::take(random_.draw_below(kMaxFrozenCount + 1)))
+    std::size_t node_count = nodes_.size();
+    if (random_.draw_bool(0.5)) {
+      client_.excuse_pending_requests(0);
+      frozen_processes_.push_back(&cluster_.get_gateway_process(0));
+      node_count = random_.draw_below(kMaxFrozenCount + 1);
+    }
+    for (const NodeId node : nodes_ | std::views::take(node_count))
       frozen_processes_.push_back(&cluster_.get_node_process(node));
     for (SimProcess* process : frozen_processes_) process->freeze();
   }

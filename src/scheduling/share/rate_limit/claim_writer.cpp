@@ -94,6 +94,7 @@ Task<std::vector<WriteClaims::Reply>> ClaimWriter::write_claims(WriteClaims requ
       if (!reply.ok() || reply->is_late || accepted[slot] || reply->sequence < sequence_) continue;
       if (reply->totals.size() != request.tenants.size()) continue;
       accepted.set(slot);
+      reply->lacks_lease |= !maps_.trusts_lease(get_member(slot));
       replies.push_back(*std::move(reply));
       // The last reply of a round has often waited for a retransmission, so the estimate uses the median one.
       if (replies.size() == (kMajority + 1) / 2) {

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "control/placement/group_creation.h"
-#include "control/placement/group_quorum.h"
 #include "control/placement/salvage.h"
 #include "server/controller/membership/disk_administration.h"
 #include "server/controller/membership/lost_groups.h"
@@ -76,21 +75,6 @@ std::set<NodeId> find_swapped_nodes(const ClusterMap& map, const ReportTable& re
       nodes.insert(id);
   }
   return nodes;
-}
-
-// Whether each group of `node` has a read quorum of other synced members. The rest then cannot form one.
-bool has_read_quorums_without(const ClusterMap& map, const ReportTable& reports, NodeId node) {
-  for (GroupId id = 0; id < map.groups.size(); ++id) {
-    const Group& group = map.groups[id];
-    if (!group.find_slot(node)) continue;
-    std::size_t synced_count = 0;
-    for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
-      const DiskId disk = group.disks[slot];
-      synced_count += disk.node != node && map.is_disk_up(disk) && reports.is_synced(id, slot) ? 1 : 0;
-    }
-    if (synced_count < kGroupMajority) return false;
-  }
-  return true;
 }
 
 }  // namespace
@@ -189,10 +173,6 @@ Status MapManager::queue_registration(control::Heartbeat heartbeat) {
       return absl::AlreadyExistsError(fmt::format("node id {} is in use by a running process at {}", id, node.address));
     }
     if (!status.ok()) return status;
-    // The earlier process may only be cut off, and serve reads with others that are. This one asks again.
-    if (!node.address.empty() && node.address != heartbeat.identity.address && !is_same_store(node, heartbeat) &&
-        may_have_lease(id) && !has_read_quorums_without(get_map(), reports_, id))
-      return absl::OkStatus();
   }
   if (Status status = check_rack_zone(get_map(), registrations_, heartbeat.identity); !status.ok()) return status;
   const auto queued = registrations_.find(id);

@@ -124,8 +124,9 @@ bool GroupMerger::Answers::is_deleted(const Copies& copies) const {
   return fresh_count > 0 && fresh_count - holder_count >= std::min(fresh_count, sources.get_deletion_quorum());
 }
 
-void GroupMerger::Answers::add_member(MemberState state, VotedEpochs epochs) {
+void GroupMerger::Answers::add_member(MemberState state, VotedEpochs epochs, bool has_leased_predecessor) {
   sources.add_member(state);
+  if (has_leased_predecessor) sources.mark_leased_predecessor(state);
   if (state == MemberState::kRestarted && epochs.min_write_epoch < tombstone_epoch) sources.mark_rolled_back();
 }
 
@@ -326,7 +327,7 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
                  .tombstone_epoch = node_.maps.get_map().tombstone_epoch,
                  .purge_epoch = purger_.get_purge_epoch()};
   SourceCount& sources = result.sources;
-  result.add_member(own_state, voted_epochs_.get_epochs(request.group, own_state));
+  result.add_member(own_state, voted_epochs_.get_epochs(request.group, own_state), node_.maps.has_leased_predecessor());
 
   const ClusterMap& map = node_.maps.get_map();
   const Duration wait_duration = node_.runtime.now() - membership.start_time;
@@ -348,12 +349,13 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
   const TimePoint deadline = node_.runtime.now() + kPageTimeout;
   // A member that cannot vote stops at a sufficient set of sources. Any other waits for every member's records.
   const auto may_stop = [&] {
-    return own_state != MemberState::kSynced && sources.is_sufficient() && !disputed_groups_.contains(request.group);
+    return own_state != MemberState::kSynced && sources.is_sufficient() && !sources.may_have_earlier_quorum() &&
+           !disputed_groups_.contains(request.group);
   };
   const auto add_reply = [&](NodeId node, MergeReply reply) {
     std::erase(lost_nodes, node);
     std::erase(up_nodes, node);
-    result.add_member(reply.state, reply.voted_epochs);
+    result.add_member(reply.state, reply.voted_epochs, reply.has_leased_predecessor);
     result.settled_epoch = std::min(result.settled_epoch, reply.settled_epoch);
     purger_.adopt_purge_epoch(reply.purge_epoch, reply.tombstone_epoch);
     if (reply.state == MemberState::kJoining) {
@@ -390,6 +392,8 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
     if (!sources.has_read_quorum()) membership.quorum_time = kNever;
     co_return absl::UnavailableError("too few members answered");
   }
+  if (own_state != MemberState::kSynced && sources.may_have_earlier_quorum())
+    co_return absl::UnavailableError("earlier processes of the members may still serve reads");
   result.is_partial = sources.get_source_count() + joining_nodes.size() + lost_nodes.size() < kGroupSize;
   const std::size_t moving_count = std::ranges::count_if(group.backfills, [&](const Backfill& backfill) {
     return backfill.is_source_complete && std::ranges::count(joining_nodes, group.disks[backfill.slot].node) > 0;
@@ -431,6 +435,7 @@ Task<> GroupMerger::ask_migration_sources(Request request, std::vector<NodeId>& 
     if (!earlier_reply || (!member_reply && members[slot].node != node_.config.id)) continue;
     std::erase(joining_nodes, members[slot].node);
     answers.sources.replace_joining_member();
+    if (earlier_reply->has_leased_predecessor) answers.sources.mark_leased_predecessor(MemberState::kRestarted);
     if (!answers.first_represented_index) answers.first_represented_index = answers.replies.size();
     answers.replies.push_back(std::move(*earlier_reply));
     if (member_reply) answers.replies.emplace_back(std::move(*member_reply)).state = MemberState::kJoining;

@@ -71,7 +71,7 @@ class GroupMerger {
     Epoch purge_epoch = 0;
     const RecordPage* equal_page = nullptr;  // If set, the page of the `replies` that have an equal digest.
 
-    void add_member(MemberState state, VotedEpochs epochs);
+    void add_member(MemberState state, VotedEpochs epochs, bool has_leased_predecessor);
 
     // Whether the key's tombstone has been purged, or is due for that.
     [[nodiscard]] bool is_deleted(const Copies& copies) const;

@@ -83,9 +83,13 @@ void MergeQueue::handle_failure(const MembershipPtr& membership) {
   const TimePoint now = node_.runtime.now();
   membership->merge_failure_time = std::min(membership->merge_failure_time, now);
   Duration delay = std::clamp((now - membership->merge_failure_time) / 4, kRetryDelay, kMaxRetryDelay);
-  // The next merge may succeed just because `kStartTimeout` has passed.
-  if (membership->quorum_time != kNever && now - membership->quorum_time < kStartTimeout + kRetryDelay)
-    delay = std::clamp(membership->quorum_time + kStartTimeout - now, kRetryDelay, delay);
+  // The next merge may succeed just because one of these timeouts has passed.
+  const auto retry_at_timeout = [&](TimePoint start_time, Duration timeout) {
+    if (start_time != kNever && now - start_time < timeout + kRetryDelay)
+      delay = std::clamp(start_time + timeout - now, kRetryDelay, delay);
+  };
+  retry_at_timeout(membership->quorum_time, kStartTimeout);
+  if (!membership->is_synced()) retry_at_timeout(membership->start_time, kLeaseWaitTime);
   tasks_.spawn(retry_later(membership, delay));
 }
 

@@ -71,7 +71,9 @@ Result<MergeReply> MergeService::answer_request(const Request& request) {
   const auto source = find_source(request.group, request.group_epoch);
   if (!source.ok()) return source.status();
   const auto [membership_interval, state] = *source;
-  if (state == MemberState::kJoining && !request.accepts_joining) return MergeReply{};
+  const bool has_leased_predecessor = node_.maps.has_leased_predecessor();
+  if (state == MemberState::kJoining && !request.accepts_joining)
+    return MergeReply{.has_leased_predecessor = has_leased_predecessor};
   MergeReply reply{
       .state = state,
       .settled_epoch = node_.get_settled_epoch(),
@@ -79,7 +81,8 @@ Result<MergeReply> MergeService::answer_request(const Request& request) {
       .tombstone_epoch = node_.maps.get_map().tombstone_epoch,
       .shard_bytes = node_.records.get_usage().get_membership_interval_usage(membership_interval).shard_bytes,
       .voted_epochs = voted_epochs_.get_epochs(request.group, state),
-      .tracks_substitutes = true};
+      .tracks_substitutes = true,
+      .has_leased_predecessor = has_leased_predecessor};
   const Membership* membership = node_.memberships.find_membership(request.group);
   reply.is_catching_up = membership != nullptr && membership->is_catching_up;
   if (Status status = fill_reply(membership_interval, request, reply); !status.ok()) return status;

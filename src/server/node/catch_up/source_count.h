@@ -23,6 +23,18 @@ class SourceCount {
   // The voted epochs of a restarted member that was added show that its volume was rolled back.
   void mark_rolled_back() { ++rolled_back_count_; }
 
+  // An earlier process of a member that was added in `state` may still serve reads. A member that has caught up since
+  // has ended the earlier group epochs.
+  void mark_leased_predecessor(MemberState state) {
+    has_leased_predecessor_ = has_leased_predecessor_ || state != MemberState::kSynced;
+    leased_predecessor_count_ += state == MemberState::kRestarted ? 1 : 0;
+  }
+
+  // Whether the earlier processes and the other members may form a read quorum in an earlier group epoch.
+  [[nodiscard]] bool may_have_earlier_quorum() const {
+    return has_leased_predecessor_ && get_source_count() - leased_predecessor_count_ < kReadQuorum;
+  }
+
   // The migration source of a joining member's slot has answered in its place.
   void replace_joining_member() {
     --counts_[static_cast<std::size_t>(MemberState::kJoining)];
@@ -68,6 +80,8 @@ class SourceCount {
  private:
   std::array<std::size_t, 3> counts_{};
   std::size_t rolled_back_count_ = 0;
+  std::size_t leased_predecessor_count_ = 0;  // Among the sources.
+  bool has_leased_predecessor_ = false;
 };
 
 }  // namespace tierq

@@ -60,10 +60,10 @@ class UnnoticedRollbackTest : public VolumeFixture {
 
   static void expect_stale_read(const Bytes& value) { EXPECT_NONFATAL_FAILURE(EXPECT_NE(value, "old"), "old"); }
 
-  void stop_members() {
+  void stop_members(CrashKind kind = CrashKind::kPowerLoss) {
     run_for(2ms);  // The last two members finish their syncs.
-    for (const NodeId node : snapshot_nodes_) kill_node(node, CrashKind::kPowerLoss);
-    for (const NodeId node : current_nodes_) kill_node(node, CrashKind::kPowerLoss);
+    for (const NodeId node : snapshot_nodes_) kill_node(node, kind);
+    for (const NodeId node : current_nodes_) kill_node(node, kind);
   }
 
   void restart_writer() { expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0))); }
@@ -299,7 +299,7 @@ TEST_F(KnownIssueRollbackEvidence, NoReadIsStaleOnceALateHolderHasRegistered) {
 TEST_F(KnownIssueRollbackEvidence, NoReadIsStaleIfTheWritersGatewayReturnsWithinTwoSeconds) {
   start_and_save_snapshots({});
   delete_value();
-  stop_members();
+  stop_members(CrashKind::kKill);  // After a reboot, the wait for the earlier processes would outlast the pause.
   cluster_->pause_process(cluster_->get_gateway_process(0));
   start_snapshots();
   expect_stale_read(read_value(/*gateway_index=*/1, /*timeout=*/1500ms));
