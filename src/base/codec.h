@@ -4,7 +4,7 @@
 #include "base/plain_codec.h"
 
 // The encoding of stored values. A value has the plain encoding unless it uses a field that storage format 4 has added.
-// It is then `kExtensibleTag` and the message encoding, in which structs can grow (docs/storage-format.md).
+// It is then `kExtensibleTag` and the message encoding, in which structs can grow (docs/developers/storage-format.md).
 namespace tierq::wire {
 namespace detail {
 

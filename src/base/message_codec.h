@@ -5,9 +5,9 @@
 
 #include "base/plain_codec.h"
 
-// The encoding of messages, which may differ between the two ends of a connection (docs/architecture.md has the rule).
-// It is that of base/plain_codec.h, except that the length of every struct is known: a nested one is preceded by it. A
-// reader skips the fields that it does not know, and keeps the defaults of those that are absent.
+// The encoding of messages, which may differ between the two ends of a connection (docs/developers/architecture.md has
+// the rule). It is that of base/plain_codec.h, except that the length of every struct is known: a nested one is
+// preceded by it. A reader skips the fields that it does not know, and keeps the defaults of those that are absent.
 namespace tierq::wire {
 
 enum class DecodeResult : std::uint8_t {

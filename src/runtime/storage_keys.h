@@ -7,7 +7,7 @@
 
 #include "base/types.h"
 
-// The layout of a node's key space; see docs/storage-format.md.
+// The layout of a node's key space; see docs/developers/storage-format.md.
 namespace tierq {
 
 enum class KeySpace : char {

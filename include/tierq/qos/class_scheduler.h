@@ -18,7 +18,7 @@ struct ClassRates {
 };
 
 // Divides one tenant's releases among its traffic classes: each gets its reservation, and the rest goes by weight to
-// those under their limits. docs/scheduling.md, "Traffic classes", has the rules. Times never decrease.
+// those under their limits. docs/developers/scheduling.md, "Traffic classes", has the rules. Times never decrease.
 class ClassScheduler {
  public:
   // The requests of a class that wait for a release.

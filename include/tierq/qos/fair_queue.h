@@ -27,9 +27,9 @@ struct RatePlan {
   bool has_room_for_credit = false;  // The recent reserved releases of all tenants fit the reservable capacity.
 };
 
-// Decides which backlogged tenant is released next; docs/scheduling.md has the equations. A tenant is entitled to
-// `rate * time + weight * virtual time`. What the `RatePlan` guarantees of that needs no room in the window, and the
-// virtual time advances only while the window has room that no entitled tenant takes.
+// Decides which backlogged tenant is released next; docs/developers/scheduling.md has the equations. A tenant is
+// entitled to `rate * time + weight * virtual time`. What the `RatePlan` guarantees of that needs no room in the
+// window, and the virtual time advances only while the window has room that no entitled tenant takes.
 class FairQueue {
  public:
   // The caller owns it, and keeps it at a fixed address while it is backlogged. Amounts are nanoseconds of disk time.

@@ -9,7 +9,7 @@
 #include "bench/check/capacity.h"
 #include "bench/check/verdict.h"
 
-// The figures of one run. docs/reports.md defines them.
+// The figures of one run. docs/developers/reports.md defines them.
 namespace tierq::report {
 
 enum class RequestKind : std::uint8_t { kStripeRead, kSmallRead, kLargeRead, kWrite };

@@ -8,8 +8,8 @@
 #include "runtime/link_fault.h"
 #include "storage/device/device_profile.h"
 
-// A cluster, its tenants, their load and a schedule of faults, as docs/scenarios.md defines them. Rates are in I/O
-// units per second, and times count from the start of the measured run.
+// A cluster, its tenants, their load and a schedule of faults, as docs/developers/scenarios.md defines them. Rates are
+// in I/O units per second, and times count from the start of the measured run.
 namespace tierq::scenario {
 
 struct SizeClass {

@@ -38,7 +38,7 @@ struct ProcessEntry {
 
 std::string format_loopback_address(std::uint16_t port);
 
-// What a local cluster keeps in its directory, as docs/cli.md lists it.
+// What a local cluster keeps in its directory, as docs/operators/cli.md lists it.
 struct ClusterLayout {
   std::filesystem::path directory;  // Absolute.
   config::LocalClusterConfig config;

@@ -14,8 +14,8 @@
 #include "server/node/node_config.h"
 #include "server/s3/s3_config.h"
 
-// The config files of docs/deployment.md and docs/cli.md. Loading resolves relative paths against the file's directory
-// and reads the secret file. Formatting never writes the secret.
+// The config files of docs/operators/deployment.md and docs/operators/cli.md. Loading resolves relative paths against
+// the file's directory and reads the secret file. Formatting never writes the secret.
 namespace tierq::config {
 
 inline constexpr std::uint32_t kMaxLocalNodeCount = 2000;

@@ -27,7 +27,7 @@ struct TenantFileBaseline {
   double full_capacity = 0;                                    // With every disk up, at no less than its nominal speed.
 };
 
-// Parses the file of `tierq tenant apply`, which docs/cli.md describes. Returns complete, valid definitions
+// Parses the file of `tierq tenant apply`, which docs/operators/cli.md describes. Returns complete, valid definitions
 // in file order. `cluster` converts the rates. An error names the file, line, key and value.
 Result<std::vector<TenantDefinition>> parse_tenant_file(std::string_view text, const std::string& file_name,
                                                         const ClusterStatus& cluster,

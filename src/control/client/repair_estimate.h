@@ -4,7 +4,7 @@
 
 #include "control/placement/cluster_map.h"
 
-// How long moving slots takes if the disks are the bottleneck; see "Plan" in docs/operations.md.
+// How long moving slots takes if the disks are the bottleneck; see "Plan" in docs/operators/operations.md.
 namespace tierq {
 
 // The disk time of restoring one slot of mean size, at nominal speed.

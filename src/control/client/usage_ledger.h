@@ -8,8 +8,8 @@
 
 #include "control/placement/cluster_map.h"
 
-// The stored bytes that quotas are checked against. docs/control-plane.md has the protocol, and spec/usage_ledger.pml
-// the model.
+// The stored bytes that quotas are checked against. docs/developers/control-plane.md has the protocol, and
+// spec/usage_ledger.pml the model.
 namespace tierq {
 
 // How long nodes log changes. It exceeds the time between two measurements, with or without quotas.

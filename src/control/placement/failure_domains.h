@@ -10,8 +10,8 @@
 #include "control/placement/cluster_map.h"
 
 // A failure domain is a set of nodes that can fail together: those with one rack label, or with one zone label. A
-// stripe is protected from its loss if it can be read from the shards outside it. See docs/protocol.md, "Failure
-// domains".
+// stripe is protected from its loss if it can be read from the shards outside it. See docs/developers/protocol.md,
+// "Failure domains".
 namespace tierq {
 
 enum class DomainLevel : std::uint8_t { kRack, kZone };

@@ -5,7 +5,7 @@
 #include "control/placement/cluster_map.h"
 
 // A group with too few members to catch up waits for them to return, unless the operator has given them up: by
-// declaring their nodes lost or their disks empty. See docs/protocol.md, "Catching up".
+// declaring their nodes lost or their disks empty. See docs/developers/protocol.md, "Catching up".
 namespace tierq {
 
 // Any this many members include one of the seven that hold an acknowledged record.

@@ -10,7 +10,7 @@
 #include "tierq/qos/limit_bucket.h"
 #include "tierq/qos/sequencer_messages.h"
 
-// The two protocols of docs/scheduling.md: reports to the sequencers, which order and pace the tenants,
+// The two protocols of docs/developers/scheduling.md: reports to the sequencers, which order and pace the tenants,
 // and limit share claims, which bound it.
 namespace tierq::share {
 

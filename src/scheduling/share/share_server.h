@@ -13,8 +13,8 @@
 
 namespace tierq {
 
-// A node's side of the tenant shares (docs/scheduling.md): it runs sequencers and records the gateways' limit share
-// claims.
+// A node's side of the tenant shares (docs/developers/scheduling.md): it runs sequencers and records the gateways'
+// limit share claims.
 class ShareServer {
  public:
   // `maps` holds a map that has groups and includes the registration of this process. After this object is destroyed,

@@ -52,7 +52,7 @@ inline Result<Renderer> render_readiness(const Status& status) {
   return [] { return "ok\n"; };
 }
 
-// The paths of docs/monitoring.md, except /healthz. The role outlives the routes.
+// The paths of docs/operators/monitoring.md, except /healthz. The role outlives the routes.
 std::vector<Route> make_routes(Node& node);
 std::vector<Route> make_routes(Gateway& gateway, std::function<Task<GatewaySnapshot>()> collect_snapshot);
 std::vector<Route> make_routes(Controller& controller);

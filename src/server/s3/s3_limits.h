@@ -2,7 +2,7 @@
 
 #include "base/types.h"
 
-// The limits that docs/s3.md states.
+// The limits that docs/tenants/s3.md states.
 namespace tierq::s3 {
 
 inline constexpr std::size_t kMaxBucketNameSize = 63;

@@ -8,8 +8,8 @@
 #include "server/s3/request/checksum.h"
 #include "storage/store/record.h"
 
-// How S3 entities are stored in a tenant's key space. docs/s3-format.md describes it. Every later release must read
-// these formats: to change a structure, add a format version.
+// How S3 entities are stored in a tenant's key space. docs/developers/s3-format.md describes it. Every later release
+// must read these formats: to change a structure, add a format version.
 namespace tierq::s3 {
 
 inline constexpr char kFormatVersion = 1;

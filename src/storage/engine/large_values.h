@@ -14,7 +14,8 @@
 namespace tierq {
 
 // Keeps a database's large values in a `ValueLog`. Such a key has an empty placeholder in the default column family,
-// and its extent in a second one. docs/storage-format.md has the layout, and journal/044-large-values.md the reasons.
+// and its extent in a second one. docs/developers/storage-format.md has the layout, and journal/044-large-values.md the
+// reasons.
 //
 // `may_be_placeholder` and `read_value` run on any thread, `find_cached_value` and `forget_entries` on the event loop,
 // and the other methods on one thread at a time: for each group, `stage_mutation` for its mutations, `prepare_commit`,

@@ -15,8 +15,8 @@ Status make_conflict_status();
 //
 // The record ranks right after its base, so a plain write that is newer than the base wins without knowing of it.
 // Conditional writes with the same base decide on one of them by Paxos. Its promise and its accepted proposal are
-// tombstones under two further keys, which the members store, merge and collect like any other. docs/protocol.md has
-// the argument, and spec/conditional_write.pml the model.
+// tombstones under two further keys, which the members store, merge and collect like any other.
+// docs/developers/protocol.md has the argument, and spec/conditional_write.pml the model.
 class ConditionalWriter {
  public:
   ConditionalWriter(MapClient& maps, RecordWriter& records, StripeRestorer& restorer)

@@ -4,7 +4,7 @@
 
 #include "storage/protocol/messages.h"
 
-// The requests with which the members of a group merge their records; see docs/protocol.md.
+// The requests with which the members of a group merge their records; see docs/developers/protocol.md.
 namespace tierq {
 
 // From the last map under which a member has voted in a group. They show how old a rolled-back volume is. The defaults

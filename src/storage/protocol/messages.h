@@ -12,8 +12,8 @@
 #include "storage/store/record_store.h"
 #include "storage/store/shard.h"
 
-// The requests that nodes serve; see docs/protocol.md. A request with a `group_epoch` fails with kFailedPrecondition if
-// the node's map has another, and with kUnavailable if the node cannot vote.
+// The requests that nodes serve; see docs/developers/protocol.md. A request with a `group_epoch` fails with
+// kFailedPrecondition if the node's map has another, and with kUnavailable if the node cannot vote.
 namespace tierq {
 
 // The version of a write that starts in `epoch` and must rank above `previous`.

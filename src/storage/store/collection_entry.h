@@ -12,7 +12,7 @@ namespace tierq {
 inline constexpr char kCollectionKeyPrefix = 'g';
 
 // The metadata of a record by which a gateway announces that it will delete other keys of the tenant. A cluster has
-// such records only after its upgrade is finalized. See docs/s3-format.md.
+// such records only after its upgrade is finalized. See docs/developers/s3-format.md.
 struct CollectionEntry {
   std::int64_t garbage_bytes = 0;  // Of those keys. Nodes subtract them from the tenant's stored bytes.
   Duration timeout{};              // If the record stays unchanged this long, nodes offer it to any gateway.

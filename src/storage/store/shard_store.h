@@ -12,7 +12,7 @@
 namespace tierq {
 
 // The checksummed shards on one disk of a running node. A write is durable after one sync of the disk's log. The index
-// takes its address later, and lookups see it meanwhile. docs/storage-format.md has the order of the writes.
+// takes its address later, and lookups see it meanwhile. docs/developers/storage-format.md has the order of the writes.
 class ShardStore {
  public:
   using ReadCallback = absl::AnyInvocable<void(Result<ShardView>)>;

@@ -8,7 +8,7 @@
 
 // An object of several stripes is a *head*, which has the object's key and stripe 0, and one *tail stripe* for each
 // further stripe. A tail stripe is a record of one stripe under a key of its own, and so in a group of its own. See
-// docs/protocol.md.
+// docs/developers/protocol.md.
 namespace tierq {
 
 // The tail stripes that are collected together. It bounds the tombstones that an abandoned write costs per written

@@ -8,7 +8,7 @@
 namespace tierq::share {
 
 // Keeps one arbiter's `ClaimTable` in its node's storage, as one snapshot and a few later changes for each gateway.
-// Lease renewals are not stored. docs/storage-format.md has the layout.
+// Lease renewals are not stored. docs/developers/storage-format.md has the layout.
 class ClaimLog {
  public:
   // `storage` calls no callback after this object is destroyed.

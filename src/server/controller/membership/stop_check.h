@@ -6,8 +6,9 @@
 
 namespace tierq {
 
-// Judges by the voters and the shards of the groups that depend on `nodes`; see "Restart nodes" in docs/operations.md.
-// Fails with kNotFound for an unknown node, and with kUnavailable until every node that is up has reported.
+// Judges by the voters and the shards of the groups that depend on `nodes`; see "Restart nodes" in
+// docs/operators/operations.md. Fails with kNotFound for an unknown node, and with kUnavailable until every node that
+// is up has reported.
 Result<StopVerdict> check_stop(const ClusterMap& map, const ReportTable& reports, const MaintenanceTable& maintenance,
                                const std::vector<NodeId>& nodes);
 

@@ -5,7 +5,7 @@
 #include "control/client/messages.h"
 #include "server/controller/health/report_table.h"
 
-// Which storage may serve as a node; see docs/control-plane.md, "Volumes".
+// Which storage may serve as a node; see docs/developers/control-plane.md, "Volumes".
 namespace tierq {
 
 // Whether the heartbeat reports a store that `node` records.

@@ -14,7 +14,7 @@
 namespace tierq {
 
 // Answers the requests to change tenants, for one term. A change starts only from a state that the nodes have
-// confirmed, and succeeds only once enough of them have stored it; see docs/control-plane.md, "Tenants".
+// confirmed, and succeeds only once enough of them have stored it; see docs/developers/control-plane.md, "Tenants".
 class TenantAdministrator {
  public:
   // `signal` is notified when `take_proposal` may have a value.

@@ -19,7 +19,7 @@ enum class MergeScope : std::uint8_t {
 };
 
 // Brings a member's records up to date from the other members, and checks the shards of those that change. This is how
-// a member catches up before it votes; see docs/protocol.md.
+// a member catches up before it votes; see docs/developers/protocol.md.
 class GroupMerger {
  public:
   // `request_restart` gives the node a new epoch, which voids its votes. `is_urgent` means that a conditional write of

@@ -19,7 +19,7 @@ SubstitutedSlots find_substituted_slots(const ClusterMap& map, const KeyLocation
 
 // A member that has missed a commit and its notice does not know that it lacks a shard. The commit's voters do, so they
 // require that member to merge: after any change of a node, or at once if a failure domain needs the shard. See
-// "Health" in docs/protocol.md.
+// "Health" in docs/developers/protocol.md.
 //
 // The state is in memory, because all members of a group merge after one of them has restarted.
 class SubstituteTracker {

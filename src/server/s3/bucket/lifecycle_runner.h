@@ -15,7 +15,7 @@ inline constexpr Duration kLifecycleInterval = 6h;
 inline constexpr std::size_t kMaxConcurrentExpiryCount = 16;
 
 // Applies lifecycle rules, and deletes the configurations of deleted buckets. Every gateway thread watches the rules of
-// all tenants, and claims a pass by a conditional write of their key. docs/s3-format.md has the steps.
+// all tenants, and claims a pass by a conditional write of their key. docs/developers/s3-format.md has the steps.
 class LifecycleRunner {
  public:
   // `list_tenants` may be empty.

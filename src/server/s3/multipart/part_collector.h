@@ -31,8 +31,8 @@ struct AffectedUpload {
 std::optional<AffectedUpload> find_manifest_upload(const ObjectName& object, const Record& record, Duration delay);
 
 // Deletes the parts that no object and no open upload refers to. Requests name the uploads that they may have left
-// garbage in, and sweeps find the rest. Any number of gateways may sweep the same tenant. docs/s3-format.md gives the
-// argument that it never deletes a live part.
+// garbage in, and sweeps find the rest. Any number of gateways may sweep the same tenant. docs/developers/s3-format.md
+// gives the argument that it never deletes a live part.
 class PartCollector {
  public:
   using TenantLister = std::function<std::vector<TenantId>()>;

@@ -4,7 +4,7 @@
 
 #include "server/s3/multipart/upload.h"
 
-// Orders the current attempts of parts with the completions of their upload. See docs/s3-format.md.
+// Orders the current attempts of parts with the completions of their upload. See docs/developers/s3-format.md.
 namespace tierq::s3 {
 
 // Call after `parts` were current. Succeeds if the upload is open, and no completion can use other content that one of

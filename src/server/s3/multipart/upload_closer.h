@@ -9,7 +9,7 @@
 
 namespace tierq::s3 {
 
-// Completes or aborts uploads. docs/s3-format.md has the protocol, and spec/completion.pml the model.
+// Completes or aborts uploads. docs/developers/s3-format.md has the protocol, and spec/completion.pml the model.
 //
 // Invariants: every commit of a manifest is conditional on the base that the upload's key names, so at most one
 // applies, and none after another write of the object's key. The completion leaves the upload's key only when none can

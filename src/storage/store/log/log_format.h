@@ -10,7 +10,8 @@
 #include "storage/store/record.h"
 #include "storage/store/shard.h"
 
-// The files of a disk's volume; see docs/storage-format.md. A function that takes a `Volume` or a `VolumeFile` blocks.
+// The files of a disk's volume; see docs/developers/storage-format.md. A function that takes a `Volume` or a
+// `VolumeFile` blocks.
 namespace tierq {
 
 // A segment takes no more entries once they end above this size. Padding does not, so every earlier copy of such a
