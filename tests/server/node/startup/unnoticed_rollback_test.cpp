@@ -126,7 +126,7 @@ TEST_F(UnnoticedRollbackTest, AThreadReadsADeleteWhoseVotesReachedAnotherAfterTh
   ASSERT_FALSE(outcome);
   cluster_->pause_process(writer);
   run_for(100ms);
-  stop_members();
+  stop_members(CrashKind::kKill);  // The group resumes without the wait that follows a reboot.
   start_snapshots();
   ASSERT_EQ(read_value(), "old");
 
@@ -134,6 +134,15 @@ TEST_F(UnnoticedRollbackTest, AThreadReadsADeleteWhoseVotesReachedAnotherAfterTh
   ASSERT_TRUE(simulator.run_until([&] { return outcome.has_value(); }, 10s));
   cluster_->pause_process(writer);
   expect_ok(outcome.value_or(absl::UnknownError("the delete has not ended")));
+  EXPECT_EQ(read_value(), kDeleted);
+}
+
+// After a reboot, the wait for the earlier processes would give the replay several seconds.
+TEST_F(UnnoticedRollbackTest, AnotherGatewayReadsADeleteThatItsWriterReplaysAtOnce) {
+  start_and_save_snapshots({});
+  delete_value();
+  stop_members(CrashKind::kKill);
+  start_snapshots();
   EXPECT_EQ(read_value(), kDeleted);
 }
 
