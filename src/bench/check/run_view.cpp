@@ -122,8 +122,7 @@ std::vector<WorkItem> RunView::build_work_items(std::size_t tenant) const {
     // Delays between the attempts can keep the client waiting for longer than the sum of its timeouts.
     const Duration deadline =
         std::max(request.first_sent + (timeout * record_.tenants[tenant].max_attempt_count), attempt.sent + timeout);
-    const auto add_item = [&](Duration finished, double price_units, bool served) {
-      const Duration sent = finished >= attempt.sent ? attempt.sent : request.first_sent;
+    const auto add_item = [&](Duration sent, Duration finished, double price_units, bool served) {
       const bool may_have_waited = std::ranges::any_of(
           pauses, [&](Interval pause) { return pause.contains(finished) && sent < pause.end - kExcuseDelay; });
       const bool excused =
@@ -142,19 +141,20 @@ std::vector<WorkItem> RunView::build_work_items(std::size_t tenant) const {
     // The gateway reports the stripe times of an S3 upload. They count only within the times that the client saw, and
     // an unreported stripe completes with the reply.
     for (const StripeCompletion& stripe : stripes) {
-      add_item(std::max(stripe.completed, request.first_sent), stripe.price_units, true);
+      add_item(stripe.sent, std::max(stripe.completed, stripe.sent), stripe.price_units, true);
       remaining_units -= stripe.price_units;
     }
     if (attempt.is_success()) {
       if (stripes.empty() || remaining_units > kRoundingError * attempt.price_units) {
-        add_item(attempt.completed, remaining_units, true);
+        add_item(attempt.sent, attempt.completed, remaining_units, true);
       }
       continue;
     }
     const std::size_t stripe_count =
         std::max<std::size_t>(1, divide_rounding_up(attempt.modeled_bytes, kPricedStripeSize));
     for (std::size_t stripe = stripes.size(); stripe < stripe_count && remaining_units > 0; ++stripe) {
-      add_item(attempt.completed, remaining_units / static_cast<double>(stripe_count - stripes.size()), false);
+      add_item(attempt.sent, attempt.completed, remaining_units / static_cast<double>(stripe_count - stripes.size()),
+               false);
     }
   }
   if (!std::ranges::is_sorted(items, {}, &WorkItem::scheduled)) {

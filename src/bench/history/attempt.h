@@ -51,6 +51,7 @@ struct Attempt {
 // One completed stripe of an object that is larger than a stripe, whatever became of its attempt. A request is
 // counted by these rows, and by the rest of its price when it succeeds.
 struct StripeCompletion {
+  Duration sent{};  // Of its attempt. A retry may be sent at the very time of `completed`.
   Duration completed{};
   float price_units = 0;
   std::uint32_t tenant = 0;

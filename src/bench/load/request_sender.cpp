@@ -199,7 +199,7 @@ void RequestSender::accept_stripe(const AttemptPlan& plan, std::uint32_t stripe,
                                   std::optional<history::ValueId> value_id, history::Attempt& row) {
   if (stripe == 0) row.value_id = value_id.value_or(history::kNoValue);
   if (value_id == row.value_id) {
-    record_stripe(plan, stripe);
+    record_stripe(plan, row, stripe);
   } else {
     row.outcome = Outcome::kCorrupt;
   }
@@ -254,19 +254,21 @@ Task<Status> RequestSender::put_object(const AttemptPlan& plan, native::ObjectRe
     return make_payload({plan.draw.key, stripe}, row.value_id, layout.get_stripe_size(stripe));
   };
   if (uses_s3(plan)) {
-    const auto on_reported = [&](std::uint32_t stripe, Duration age) { record_stripe(plan, stripe, age); };
+    const auto on_reported = [&](std::uint32_t stripe, Duration age) { record_stripe(plan, row, stripe, age); };
     co_return co_await s3_gateways_[row.gateway].put_object(request, layout, produce_stripe, on_reported);
   }
-  const auto on_written = [&](std::uint32_t stripe) { record_stripe(plan, stripe); };
+  const auto on_written = [&](std::uint32_t stripe) { record_stripe(plan, row, stripe); };
   co_return co_await gateways_[row.gateway].put_object(std::move(request), layout, produce_stripe, on_written);
 }
 
-void RequestSender::record_stripe(const AttemptPlan& plan, std::uint32_t stripe, Duration age) {
+void RequestSender::record_stripe(const AttemptPlan& plan, const history::Attempt& row, std::uint32_t stripe,
+                                  Duration age) {
   const Layout& layout = plan.draw.range->layout;
   if (plan.phase != Phase::kMeasure || layout.get_stripe_count() == 1) return;
   const DiskProfile& profile = config_.scenario.disk_profile;
   const auto get_price = plan.draw.operation == Operation::kPut ? get_write_price : get_read_price;
-  stripes_.push_back({.completed = get_elapsed_time() - age,
+  stripes_.push_back({.sent = row.sent,
+                      .completed = get_elapsed_time() - age,
                       .price_units = static_cast<float>(to_io_units(profile, get_price(profile, layout, stripe))),
                       .tenant = plan.tenant,
                       .request = plan.request});

@@ -77,7 +77,7 @@ class RequestSender {
   Task<Status> perform_operation(const AttemptPlan& plan, TimePoint deadline, history::Attempt& row);
   void accept_stripe(const AttemptPlan& plan, std::uint32_t stripe, std::optional<history::ValueId> value_id,
                      history::Attempt& row);
-  void record_stripe(const AttemptPlan& plan, std::uint32_t stripe, Duration age = {});
+  void record_stripe(const AttemptPlan& plan, const history::Attempt& row, std::uint32_t stripe, Duration age = {});
   bool is_upload_blocked(const AttemptPlan& plan);
   Task<> probe_gateway(std::uint16_t gateway);
   [[nodiscard]] bool uses_s3(const AttemptPlan& plan) const {

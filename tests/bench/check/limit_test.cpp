@@ -158,13 +158,34 @@ TEST(LimitTest, ReportedStripeTimesCannotHideWork) {
     builder.record.tenants[tenant].saturated = {{.end = 40s}};
     builder.add_request(tenant, 20s, 15s, 2000);
     for (const auto& [time, price_units] : stripes) {
-      builder.record.clients.stripes.push_back({.completed = time, .price_units = price_units});
+      builder.record.clients.stripes.push_back({.sent = 20s, .completed = time, .price_units = price_units});
     }
     return builder.run_checker(check_limit);
   };
   EXPECT_THAT(check_stripes({{21s, 1000}, {34s, 1000}}), is_held());
   EXPECT_THAT(check_stripes({{34s, 1000}}), is_broken("completed 2000.0"));
   EXPECT_THAT(check_stripes({{5s, 1000}, {21s, 1000}}), is_broken("completed 2000.0"));
+}
+
+// The client resumes at 20 s, receives a stripe of 1,000 units and retries its request at once. The retry completes
+// 1,000 more, and a window allows fewer than 1,300.
+TEST(LimitTest, AStripeCountsOnlyInWindowsInWhichItsPausedClientSentItsAttempt) {
+  const auto check_retry_completed_at = [](Duration time) {
+    RecordBuilder builder;
+    const std::uint32_t tenant = builder.add_tenant({.limit = 100});
+    builder.record.tenants[tenant].saturated = {{.end = 40s}};
+    builder.add_fault(Action::kPause, Role::kClient, {0}, {17s, 20s});
+    Attempt& first = builder.add_request(tenant, 16s, 4s, 1000);
+    first.outcome = history::Outcome::kTimeout;
+    Attempt& retry = builder.add_request(tenant, 20s, time - 20s, 1000);
+    retry.scheduled = 16s;
+    retry.request = 0;
+    builder.record.clients.stripes = {{.sent = 16s, .completed = 20s, .price_units = 1000},
+                                      {.sent = 20s, .completed = time, .price_units = 1000}};
+    return builder.run_checker(check_limit);
+  };
+  EXPECT_THAT(check_retry_completed_at(29s), is_held());
+  EXPECT_THAT(check_retry_completed_at(25s), is_broken("completed 2000.0"));
 }
 
 TEST(LimitTest, IsNotExercisedBelowLimit) {
