@@ -6,11 +6,11 @@
 #include "server/s3/request/conditions.h"
 #include "server/s3/request/error.h"
 #include "server/s3/s3_limits.h"
+#include "storage/protocol/refusal_retry.h"
 
 namespace tierq::s3 {
 namespace {
 
-constexpr Duration kMinRetryDelay = 10ms;
 constexpr std::uint64_t kListedEntrySize = 256;  // A typical one.
 constexpr std::uint64_t kBufferExtensionSize = 64 * kKiB;
 
@@ -53,9 +53,8 @@ Task<T> TenantStore::run_operation(Operation operation, bool priced_on_success) 
     // Unlike that of the limit, the delay that the tenant's weight imposes is not known in advance.
     if (runtime_.now() - attempt_time > kThrottledLatency)
       context.deadline = std::max(context.deadline, std::min(options_.deadline, start_time + kMaxContinuationDelay));
-    const TimePoint retry_time = runtime_.now() + std::max(kMinRetryDelay, get_retry_delay(status));
-    if (retry_time >= context.deadline) co_return convert_busy_to_unavailable(status);
-    co_await sleep_until(runtime_, retry_time);
+    if (!co_await wait_after_refusal(runtime_, get_retry_delay(status), context.deadline))
+      co_return convert_busy_to_unavailable(status);
   }
 }
 

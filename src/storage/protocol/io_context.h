@@ -11,8 +11,9 @@ struct IoContext {
   Ticket* ticket = nullptr;  // Null for background work and preloading.
   TimePoint deadline;
   bool preload = false;
-  float background_weight = 0;  // `qos::Feedback::weight` of I/O without a ticket.
-  Duration head_start{};        // `qos::Feedback::head_start`
+  float background_weight = 0;          // `qos::Feedback::weight` of I/O without a ticket.
+  Duration head_start{};                // `qos::Feedback::head_start`
+  bool retries_refused_writes = false;  // Until `deadline`, as for a stripe of a larger object.
 
   // `disk` has no value for a prefetch, which any member may start.
   [[nodiscard]] IoTags make_tags(std::optional<DiskId> disk, std::uint64_t modeled_size, Cost cost,

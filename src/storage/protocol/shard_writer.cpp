@@ -9,6 +9,7 @@
 
 #include "net/rpc/call.h"
 #include "storage/protocol/node_health.h"
+#include "storage/protocol/refusal_retry.h"
 #include "storage/protocol/stripe_spread.h"
 #include "storage/store/key_location.h"
 
@@ -68,13 +69,15 @@ class WriteRound {
       if (!outcome) {
         if (!start_replacements()) {
           if (Status status = check_space(); !status.ok()) co_return status;
-          context_.record_blocked();
-          if (is_busy(last_error_) || !co_await backoff.wait_for_retry()) co_return make_shortage_status();
-          max_write_count_ = kMaxWriteCount + std::ranges::count(writes_, State::kFailed, &Write::state);
+          if (!co_await wait_for_retry(backoff)) co_return make_shortage_status();
           continue;
         }
         start_spreading_writes();
-        if (!needs_outstanding_writes()) break;
+        if (!needs_outstanding_writes()) {
+          if (!is_spread_refused()) break;
+          if (!co_await wait_for_retry(backoff)) co_return last_error_;
+          continue;
+        }
         outcome = co_await calls_.wait_for_outcome(std::min(check_time, context_.deadline));
       }
       const TimePoint now = runtime_.now();
@@ -106,8 +109,27 @@ class WriteRound {
     State state = State::kActive;
     bool may_retry = false;  // The disk did not refuse the shard, so it may be sent again.
     bool lacks_space = false;
+    bool is_refused = false;                    // As busy.
     std::optional<std::size_t> released_index;  // Of the substitute's write that this one releases once it is durable.
   };
+
+  // Yields false if the stripe has to fail.
+  Task<bool> wait_for_retry(Backoff& backoff) {
+    context_.record_blocked();
+    if (!is_busy(last_error_)) {
+      if (!co_await backoff.wait_for_retry()) co_return false;
+    } else {
+      // The delay grows with the time spent, which bounds the size of `writes_`.
+      const Duration delay = std::max(get_retry_delay(last_error_), (runtime_.now() - start_time_) / 4);
+      if (!context_.retries_refused_writes || !co_await wait_after_refusal(runtime_, delay, context_.deadline))
+        co_return false;
+      last_error_ = absl::OkStatus();
+    }
+    for (Write& write : writes_)
+      write.may_retry = write.may_retry || (write.is_refused && context_.retries_refused_writes);
+    max_write_count_ = kMaxWriteCount + std::ranges::count(writes_, State::kFailed, &Write::state);
+    co_return true;
+  }
 
   [[nodiscard]] Duration get_wait(DiskId disk) const {
     const auto entry = waits_.find({disk.node, disk.index});
@@ -243,9 +265,12 @@ class WriteRound {
   }
 
   // A busy node is live, so its refusal is no reason to leave a domain unprotected.
-  Result<StoredShards> make_result() {
+  bool is_spread_refused() {
+    return is_busy(last_error_) && get_deficit(get_spread({State::kDurable})) > 0 && may_lower_deficit(State::kFailed);
+  }
+
+  StoredShards make_result() {
     const bool has_deficit = get_deficit(get_spread({State::kDurable})) > 0;
-    if (is_busy(last_error_) && has_deficit && may_lower_deficit(State::kFailed)) return last_error_;
     StoredShards stored;
     for (const Write& write : writes_) {
       // The voters learn of a deficit from the locations, so those must not hide it.
@@ -383,6 +408,7 @@ class WriteRound {
       const Status& status = outcome.result.status();
       write.state = State::kFailed;
       write.may_retry = absl::IsUnavailable(status);
+      write.is_refused = is_busy(status);
       write.lacks_space = absl::IsOutOfRange(status);
       if (write.lacks_space) {
         refusals_[write.location.disk.node] = {runtime_.now(), modeled_size_};

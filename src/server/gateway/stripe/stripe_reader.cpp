@@ -4,6 +4,7 @@
 
 #include "control/placement/price.h"
 #include "storage/protocol/node_health.h"
+#include "storage/protocol/refusal_retry.h"
 #include "storage/store/key_location.h"
 
 namespace tierq {
@@ -15,8 +16,6 @@ constexpr int kMaxEstimateAge = 4;
 // A read of the data shards expects this many I/O times of waiting at every disk, so it is hedged after a fixed delay
 // instead of a multiple of a hot disk's queue. journal/005-tuning-the-baselines.md has the sweep.
 constexpr int kDataFirstWait = 8;
-
-constexpr Duration kMinRetryDelay = 10ms;
 
 }  // namespace
 
@@ -79,10 +78,9 @@ Task<Result<Bytes>> StripeReader::read_admitted_slice(std::uint32_t stripe, Byte
   // limit long before they can be sent.
   while (!is_first && is_busy(data.status())) {
     context.record_blocked();
-    const TimePoint retry_time = pipeline_.runtime.now() + std::max(kMinRetryDelay, get_retry_delay(data.status()));
     context.deadline = get_extended_deadline(requester_.context, deadline);
-    if (retry_time >= context.deadline) co_return absl::UnavailableError(data.status().message());
-    co_await sleep_until(pipeline_.runtime, retry_time);
+    if (!co_await wait_after_refusal(pipeline_.runtime, get_retry_delay(data.status()), context.deadline))
+      co_return absl::UnavailableError(data.status().message());
     if (Status status = check_client_connected(requester_.context.cancellation); !status.ok()) co_return status;
     data = co_await fetch_stripe(stripe, slice, context);
   }

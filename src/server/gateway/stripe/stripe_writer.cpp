@@ -71,7 +71,8 @@ Task<Status> StripeWriter::write_stripe(std::uint32_t stripe, Bytes data, TimePo
     if (Status status = co_await ticket->resume_request(deadline); !status.ok()) co_return status;
   }
 
-  const IoContext context = make_io_context(ticket.get(), deadline);
+  IoContext context = make_io_context(ticket.get(), deadline);
+  context.retries_refused_writes = record_.whole_layout || is_tail_stripe_key(key_);
   Status status;
   if (is_whole_object() && ticket) {
     ticket->record_blocked();

@@ -8,6 +8,7 @@ namespace {
 // More than one segment, and a last stripe that is small enough to be replicated.
 constexpr std::uint32_t kStripeCount = kSegmentStripeCount + 6;
 constexpr Layout kLayout{100 * kStripeCount, ((kStripeCount - 1) * kStripeSize) + 1};
+constexpr std::uint32_t kRefusedStripe = kStripeCount - 1;
 
 class SpreadObjectTest : public ClusterFixture {
  protected:
@@ -41,6 +42,39 @@ class SpreadObjectTest : public ClusterFixture {
       EXPECT_EQ(run_task(reader.read_stripe(stripe, get_deadline())).value_or(""), make_stripe(stripe)) << stripe;
     }
   }
+
+  // The disks that hold the copies of `kRefusedStripe`.
+  std::vector<DiskId> list_blocking_disks(const ObjectReader& reader) {
+    const ClusterMap map = fetch_map();
+    const KeyLocation location(
+        make_tail_stripe_key(make_tenant_key(tenant_, "large"), reader.get_record().version, kRefusedStripe),
+        map.groups.size());
+    std::vector<DiskId> disks(kSmallObjectCopyCount);
+    for (std::size_t index = 0; index < disks.size(); ++index) disks[index] = location.get_member(map, index);
+    return disks;
+  }
+
+  // Sends writes to `disks` until they refuse more.
+  void fill_queues(TaskScope& tasks, const std::vector<DiskId>& disks, Duration timeout = 10s) {
+    for (std::uint32_t index = 0; index < disks.size() * 300; ++index)
+      tasks.spawn(write_filler(disks[index % disks.size()], index, timeout));
+    run_for(2ms);
+    ASSERT_GT(min_retry_delay_, Duration::zero());
+  }
+
+  Task<> write_filler(DiskId disk, std::uint32_t index, Duration timeout) {
+    const IoTags tags{.feedback = {.is_reserved = true}, .modeled_size = kMiB, .timeout = timeout};
+    const auto reply = co_await rpc::call(
+        cluster_->get_rpc_client().get_peer(cluster_->get_node_address(disk.node)),
+        WriteShard{
+            {.key = "filler", .stripe = index}, disk.index, tags, {"data"}, ShardChecksums(1, compute_crc32c("data"))},
+        kNever);
+    if (const Duration delay = get_retry_delay(reply.status());
+        delay > Duration::zero() && (min_retry_delay_ == Duration::zero() || delay < min_retry_delay_))
+      min_retry_delay_ = delay;
+  }
+
+  Duration min_retry_delay_{};  // Of the refused fillers.
 };
 
 // A stripe counts against the limit when its read ends, but reaches the client only after the earlier ones.
@@ -51,26 +85,8 @@ TEST_F(SpreadObjectTest, AStripeThatFullDiskQueuesRefuseStillEndsBeforeLaterRead
   const std::unique_ptr<ObjectReader> reader = open_object();
   expect_ok(run_task(reader->read_stripe(0, get_deadline())).status());
 
-  constexpr std::uint32_t kRefusedStripe = kStripeCount - 1;
-  const ClusterMap map = fetch_map();
-  const KeyLocation location(
-      make_tail_stripe_key(make_tenant_key(tenant_, "large"), reader->get_record().version, kRefusedStripe),
-      map.groups.size());
-  int refusal_count = 0;
-  const auto write_filler = [&](DiskId disk, std::uint32_t index) -> Task<> {
-    const IoTags tags{.feedback = {.is_reserved = true}, .modeled_size = kMiB, .timeout = 10s};
-    const auto reply = co_await rpc::call(
-        cluster_->get_rpc_client().get_peer(cluster_->get_node_address(disk.node)),
-        WriteShard{
-            {.key = "filler", .stripe = index}, disk.index, tags, {"data"}, ShardChecksums(1, compute_crc32c("data"))},
-        kNever);
-    if (is_busy(reply.status())) ++refusal_count;
-  };
   TaskScope tasks;
-  for (std::uint32_t index = 0; index < 4 * 300; ++index)
-    tasks.spawn(write_filler(location.get_member(map, index % 4), index));
-  run_for(2ms);
-  ASSERT_GT(refusal_count, 0);
+  fill_queues(tasks, list_blocking_disks(*reader));
 
   std::vector<std::uint32_t> ended_stripes;
   const auto read_stripe = [&](std::uint32_t stripe) -> Task<> {
@@ -81,6 +97,37 @@ TEST_F(SpreadObjectTest, AStripeThatFullDiskQueuesRefuseStillEndsBeforeLaterRead
   tasks.spawn(read_stripe(1));
   run_for(10s);
   EXPECT_EQ(ended_stripes, (std::vector<std::uint32_t>{kRefusedStripe, 1}));
+}
+
+TEST_F(SpreadObjectTest, AStripeOfAWriteWaitsForRoomInFullDiskQueues) {
+  policy_ = make_policy("fifo").value();
+  start_cluster();
+  std::vector<DiskId> disks;
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+    for (std::uint8_t index = 0; index < config_.node.disk_count; ++index) disks.push_back({node, index});
+  }
+  const std::unique_ptr<ObjectWriter> writer = write_stripes({});
+  for (std::uint32_t stripe = 0; stripe < kStripeCount; ++stripe) {
+    TaskScope tasks;
+    if (stripe < 2) fill_queues(tasks, disks);  // The head and one tail stripe.
+    expect_ok(run_task(writer->write_stripe(stripe, make_stripe(stripe), get_deadline())));
+  }
+  expect_ok(run_task(writer->commit({}, get_deadline())));
+  expect_content(*open_object());
+}
+
+// The queued writes expire long before the disks would have served them.
+TEST_F(SpreadObjectTest, ALaterStripeIsReadAlthoughTheDisksQuoteADelayBeyondItsDeadline) {
+  policy_ = make_policy("fifo").value();
+  start_cluster();
+  put_object();
+  const std::unique_ptr<ObjectReader> reader = open_object();
+  expect_ok(run_task(reader->read_stripe(0, get_deadline())).status());
+  TaskScope tasks;
+  fill_queues(tasks, list_blocking_disks(*reader), /*timeout=*/20ms);
+  ASSERT_GT(min_retry_delay_, 100ms);
+  const TimePoint deadline = cluster_->get_gateway_process(0).now() + (min_retry_delay_ * 3 / 4);
+  EXPECT_EQ(run_task(reader->read_stripe(kRefusedStripe, deadline)), Result<Bytes>(make_stripe(kRefusedStripe)));
 }
 
 TEST_F(SpreadObjectTest, OneObjectUsesEveryDiskAndIsListedOnce) {
