@@ -44,8 +44,9 @@ class SequencerClient {
   // returns to the front of its queue instead.
   void correct_estimate(Operation& operation, Cost price, TimePoint now);
 
-  // Call before each I/O of a released operation. Its deadline moves up if its tier was shed and fits again.
-  void update_feedback(Operation& operation, TimePoint now);
+  // Returns the feedback for an I/O of a released operation that starts at `now`. The deadline moves up if its tier was
+  // shed and fits again. A reserved one counts from the release, so that later rounds of I/O do not each wait for it.
+  Feedback make_feedback(Operation& operation, TimePoint now);
 
   // `kUnused` is a failure before any I/O.
   enum class Outcome : std::uint8_t { kCompleted, kFailed, kUnused };

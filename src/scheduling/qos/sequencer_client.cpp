@@ -353,15 +353,22 @@ bool SequencerClient::is_shed(const Flow& flow) const {
   return fallback_.get_plan().shedding.fitting_fractions[static_cast<std::size_t>(flow.rates.tier)] < 1;
 }
 
-void SequencerClient::update_feedback(Operation& operation, TimePoint now) {
-  if (!operation.is_shed) return;
-  Flow& flow = flows_.at(operation.tenant);
-  if (is_shed(flow)) return;
-  update_flow(flow, now);
-  operation.is_shed = false;
-  operation.feedback.is_degraded = is_overcommitted_;
-  operation.feedback.deadline =
-      std::min(operation.feedback.deadline, std::optional(get_deadline(flow, operation, /*is_reserved=*/true, now)));
+Feedback SequencerClient::make_feedback(Operation& operation, TimePoint now) {
+  if (operation.is_shed && !is_shed(flows_.at(operation.tenant))) {
+    Flow& flow = flows_.at(operation.tenant);
+    update_flow(flow, now);
+    operation.is_shed = false;
+    operation.feedback.is_degraded = is_overcommitted_;
+    operation.feedback.deadline =
+        std::min(operation.feedback.deadline, std::optional(get_deadline(flow, operation, /*is_reserved=*/true, now)));
+  }
+  Feedback feedback = operation.feedback;
+  if (feedback.is_reserved && feedback.deadline) {
+    // That is overdue enough to pass a disk's full queue of reserved I/O, but not a request with priority.
+    const Duration min_deadline = -4 * kMaxDeadlineIoCount * unit_cost_;
+    feedback.deadline = std::max(*feedback.deadline - (now - operation.release_time), min_deadline);
+  }
+  return feedback;
 }
 
 void SequencerClient::charge_service(Flow& flow, const Operation& operation, Cost price) {

@@ -59,8 +59,7 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
   qos::Feedback get_feedback(DiskId /*disk*/, Cost /*cost*/) override {
     if (!std::exchange(has_io_, true)) feedback.limit_delay = admission_.limit_shares_.get_limit_delay(tenant);
     is_blocked = false;
-    link_.get_client().update_feedback(*this, now());
-    return feedback;
+    return link_.get_client().make_feedback(*this, now());
   }
 
   void record_receipt(DiskId /*disk*/, Cost cost, const qos::Receipt& receipt) override {
@@ -89,7 +88,9 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
   [[nodiscard]] bool is_reserved() const override { return feedback.is_reserved; }
 
   [[nodiscard]] bool is_shed() const override {
-    const bool is_deferred = !is_reserved() && admission_.congestion_time_ >= release_time;
+    // A backlogged tenant's reserved request has waited behind its earlier ones, for admission and at the disks.
+    const bool is_over_reservation = !is_reserved() || link_.get_client().get_flow_status(tenant).is_backlogged;
+    const bool is_deferred = is_over_reservation && admission_.congestion_time_ >= release_time;
     const bool is_released_late = release_time - arrival_time_ > expiry - release_time;
     return (is_deferred || is_released_late) && admission_.receipt_time_ > now() - kMaxReceiptAge;
   }

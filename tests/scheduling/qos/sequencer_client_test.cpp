@@ -79,6 +79,17 @@ TEST_F(SequencerClientTest, DeadlineIsWhenTheReservedRateWouldFinishTheWorkInFli
   EXPECT_NEAR(get_deadline_seconds(add_operation(kUnitCost)), kSecondsPerUnit, 1e-3);
 }
 
+TEST_F(SequencerClientTest, LaterIoOfAReservedOperationKeepsTheDeadlineOfItsRelease) {
+  start_tenant({.reservation = kTenthOfADisk});
+  Operation& operation = add_operation(4 * kUnitCost);
+  const Duration deadline = operation.feedback.deadline.value_or(0s);
+  ASSERT_GT(deadline, 30ms);
+  EXPECT_EQ(client_.make_feedback(operation, now_).deadline, deadline);
+  EXPECT_EQ(client_.make_feedback(operation, now_ + 20ms).deadline, deadline - 20ms);
+  EXPECT_EQ(client_.make_feedback(operation, now_ + deadline + 20ms).deadline, -20ms);
+  EXPECT_EQ(client_.make_feedback(operation, now_ + 5s).deadline, -64 * kUnitCost);
+}
+
 TEST_F(SequencerClientTest, GrantGoesToTheOldestOperationThatHasEnoughTimeLeft) {
   start_tenant({});
   client_.accept_reply({.sequence = client_.make_report(now_).sequence, .is_congested = true}, now_);
@@ -115,12 +126,12 @@ TEST_F(SequencerClientTest, TheDeadlineOfAShedOperationMovesUpWhenItsTierFitsAga
   window_.cluster.reservations[0] = 90;
   client_.make_report(now_);
   Operation& operation = add_operation(kUnitCost);
-  client_.update_feedback(operation, now_);
+  client_.make_feedback(operation, now_);
   EXPECT_EQ(operation.feedback.deadline, kPromiseWindow);
 
   window_.cluster.disk_count = 200;
   client_.make_report(now_);
-  client_.update_feedback(operation, now_);
+  client_.make_feedback(operation, now_);
   EXPECT_LT(get_deadline_seconds(operation), 0.03);
   EXPECT_FALSE(operation.feedback.is_degraded);
 }

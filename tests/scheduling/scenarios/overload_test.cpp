@@ -98,6 +98,11 @@ TEST_P(OverloadScenario, AShedS3WriteGetsSlowDownAndNeverApplies) {
   EXPECT_EQ(verdict.status, check::PromiseStatus::kHeld) << verdict.message;
 }
 
+TEST_P(OverloadScenario, ASaturatingWriterGetsNoErrorWhileOneNodeIsPaused) {
+  const history::RunRecord record = run_scenario("restored-write.toml");
+  EXPECT_EQ(std::ranges::count(record.clients.attempts, history::Outcome::kError, &history::Attempt::outcome), 0);
+}
+
 TEST_P(OverloadScenario, ReadsThatTheLimitDelaysUntilTheirDeadlinesAreRefusedAsBusy) {
   const history::RunRecord record = run_scenario("limited-read.toml");
   EXPECT_EQ(std::ranges::count(record.clients.attempts, history::Outcome::kError, &history::Attempt::outcome), 0);
