@@ -116,6 +116,15 @@ TEST(Credit, RandomArrivalsNearTheReservationDoNotQueue) {
   EXPECT_LE(get_p99_latency(record, "web", 0s), 30ms);
 }
 
+// The burst is 7.5 s of the reservation, so the reserved rate would serve it within the timeout of 10 s.
+TEST(KnownIssueQueueBound, ABurstThatTheReservationServesInTimeIsNotRefused) {
+  const history::RunRecord record = run_scenario_file(
+      "reservations/refused-burst.toml", 1, {{R"("500ms", "9500ms")", R"("1500ms", "8500ms")"}, {"25s", "11s"}});
+  const check::Verdict verdict = check::check_reservation(check::RunView(record));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict.status, check::PromiseStatus::kHeld) << verdict.message, "victim-0");
+  EXPECT_GT(verdict.margin.value_or(-1), -0.6);
+}
+
 // The file's 1,200 threads take two minutes of CPU time.
 TEST(GatewayThreads, HundredsOfThreadsKeepTheTailLatency) {
   const auto measure_p99 = [](const std::string& gateway_setting) {
