@@ -658,3 +658,5 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1840](1840-the-manual.md) The layout of the manual
 - [1800](1800-the-floors-debt-on-slow-disks.md) The floor's debt on disks that are slow by design
 - [1801](1801-losing-a-machine-again.md) Losing a machine at peak, on separate machines
+- [1820](1820-dirty-flags.md) Dirty flags: 503 instead of a wrong 507
+- [1821](1821-counting-restarted-groups.md) Counting restarted groups, and every chain to a survivor

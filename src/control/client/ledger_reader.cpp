@@ -17,6 +17,9 @@ constexpr Duration kCallTimeout = 2s;
 constexpr std::size_t kCandidateCount = 16;
 constexpr Duration kMaxSourceAge = 2s;
 
+// While groups are frozen, this many consecutive polls ask every node.
+constexpr std::size_t kScanPollCount = 6;
+
 // The tag of a call to a node is its id.
 constexpr std::uint32_t kControllerTag = UINT32_MAX;
 
@@ -76,11 +79,10 @@ Task<> LedgerReader::poll_nodes(ControllerFinder find_controller) {
 Task<> LedgerReader::fetch_ledger(rpc::Peer* controller) {
   const std::optional<NodeId> source = std::exchange(source_, std::nullopt);
   std::vector<NodeId> nodes = source ? std::vector{*source} : draw_candidates(map_, runtime_.get_random());
-  // Frozen groups may be cut off only from the keeper, and have one of their own.
-  for (const FrozenGroups& frozen : ledger_.frozen) {
-    Random& random = runtime_.get_random();
-    const GroupId group = frozen.groups[random.draw_below(frozen.groups.size())];
-    if (group < map_.groups.size()) nodes.push_back(map_.groups[group].disks[random.draw_below(kGroupSize)].node);
+  // Any node may be cut off only from the keeper, and may have a keeper of its own.
+  const std::size_t first_node = poll_count_++ % kScanPollCount;
+  for (std::size_t node = first_node; !ledger_.frozen.empty() && node < map_.nodes.size(); node += kScanPollCount) {
+    if (node != source && !map_.nodes[node].address.empty()) nodes.push_back(static_cast<NodeId>(node));
   }
   // A controller's map is emptied when its consensus store is restored.
   const auto is_unknown = [this](std::uint32_t node) { return node >= map_.nodes.size(); };

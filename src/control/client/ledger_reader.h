@@ -31,6 +31,8 @@ class LedgerReader {
   // `find_controller` returns.
   void start_polling(ControllerFinder find_controller);
 
+  [[nodiscard]] bool is_polling() const { return !tasks_.is_empty(); }
+
   // Polls now, unless the last poll is very recent. For a request that waits for a newer ledger.
   void poll_early();
 
@@ -58,6 +60,7 @@ class LedgerReader {
   LedgerVersion version_;
   TimePoint measurement_time_ = TimePoint::min();
   TimePoint poll_time_ = TimePoint::min();
+  std::size_t poll_count_ = 0;
   std::optional<NodeId> source_;  // Its last answer had a recent ledger.
   TaskScope tasks_;
 };

@@ -28,12 +28,13 @@ struct ListGroupBytes {
   static constexpr MessageType kType = MessageType::kListGroupBytes;
   struct Reply {
     std::vector<GroupBytes> groups;
-    std::optional<LedgerState> ledger;  // No value from a node of version 0.6.0.
-    std::uint8_t split_count = 0;       // Of the node's map.
+    std::optional<LedgerState> ledger;         // No value from a node of version 0.6.0.
+    std::uint8_t split_count = 0;              // Of the node's map.
+    std::vector<GroupBytes> restarted_groups;  // Those in which the node has not voted since its restart.
   };
 };
 
-// Fails with kUnavailable unless the node votes in all of `groups`.
+// Fails with kUnavailable unless the node votes in all of `groups` but `restarted_groups`.
 struct SumTenantBytes {
   static constexpr MessageType kType = MessageType::kSumTenantBytes;
   struct Reply {
@@ -43,8 +44,9 @@ struct SumTenantBytes {
 
   std::vector<GroupId> groups;
   std::optional<std::vector<TenantId>> tenants;  // No value selects all. Only gateways of version 0.6.0 set it.
-  Duration change_window{};      // `kMaxUsageChangeAge` selects the changes since the last ledger of the node.
-  std::uint8_t split_count = 0;  // Must be that of the node's map.
+  Duration change_window{};               // `kMaxUsageChangeAge` selects the changes since the last ledger of the node.
+  std::uint8_t split_count = 0;           // Must be that of the node's map.
+  std::vector<GroupId> restarted_groups;  // Sorted. Those of `groups` in which the node may also be a restarted member.
 };
 
 struct GetUsageLedger {

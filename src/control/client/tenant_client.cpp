@@ -26,8 +26,10 @@ class TenantClient::Table final : private FeedSink {
   bool apply_update(const FeedUpdate& update) {
     const std::uint64_t quota_version = get_quota_version();
     const bool has_advanced = reader_.apply_update(update);
-    if (get_quota_version() != quota_version)
+    if (get_quota_version() != quota_version) {
       quotas_ = wire::decode<QuotaList>(reader_.get_attachment().data).value_or(QuotaList());
+      if (on_version_) on_version_();
+    }
     if (has_advanced && tenants_.get_version() >= update.latest_version) is_loaded_ = true;
     return has_advanced;
   }

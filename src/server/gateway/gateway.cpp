@@ -56,6 +56,7 @@ class ObjectGateway final : public Gateway {
     });
     tenants_.set_version_listener([this] {
       if (Admission* admission = objects_.get_admission()) admission->set_policy_version(tenants_.get_version());
+      objects_.get_quotas().handle_tenant_change();
     });
     maps_.add_listener([this] { start_pipeline_if_ready(); });
     server_.register_handler<GetGatewayStats>(

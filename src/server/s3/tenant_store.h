@@ -48,6 +48,7 @@ class TenantStore {
   [[nodiscard]] TenantId get_tenant() const { return tenant_; }
   [[nodiscard]] bool is_listing_available() const { return objects_.is_listing_available(); }
   [[nodiscard]] bool is_upgrade_finalized() const { return objects_.is_upgrade_finalized(); }
+  [[nodiscard]] bool has_quota() const { return objects_.has_quota(tenant_); }
   UniqueId generate_id();
 
   void set_options(const RequestOptions& options) { options_ = options; }

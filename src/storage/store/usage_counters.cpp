@@ -3,7 +3,7 @@
 #include "base/codec.h"
 #include "base/random.h"
 #include "runtime/storage_keys.h"
-#include "storage/store/collection_entry.h"
+#include "storage/store/dirty_flag.h"
 #include "storage/store/tail_stripe.h"
 
 namespace tierq {
@@ -78,8 +78,17 @@ std::int64_t get_quota_bytes(std::string_view key, const Record& record) {
   return static_cast<std::int64_t>(record.get_object_layout().modeled_size);
 }
 
+std::pair<TenantId, std::int64_t> get_ledger_count(std::string_view key, const Record& record) {
+  if (key.size() < sizeof(TenantId)) return {};
+  std::string_view client_key = key;
+  const auto tenant = consume_key_part<TenantId>(client_key);
+  if (const std::optional<DirtyFlagKind> kind = find_dirty_flag_kind(client_key))
+    return {get_flag_counter_id(tenant, *kind), record.exists ? 1 : 0};
+  return {tenant, get_quota_bytes(key, record)};
+}
+
 void MembershipIntervalBytes::add_bytes(TenantId tenant, std::int64_t change) {
-  byte_count += change;
+  if (tenant < kFirstFlagCounterId) byte_count += change;
   checksum += static_cast<std::uint64_t>(change) * mix_bits(tenant);
   std::int64_t& tenant_bytes = tenants[tenant];
   tenant_bytes += change;
@@ -126,14 +135,15 @@ void UsageCounters::count_record(MembershipInterval membership_interval, std::st
   summary.digests.add_record(key, record, factor);
   if ((!record.exists && !find_credit(record)) || key.size() < sizeof(TenantId)) return;
   const StorageUsage usage = measure_record(key, record);
+  const auto [counter_id, amount] = get_ledger_count(key, record);
   const auto tenant = consume_key_part<TenantId>(key);
   summary.usage.add_usage(usage, factor);
   change_counter(tenants_, changed_tenants_, tenant).add_usage(usage, factor);
-  if (usage.byte_count == 0) return;
+  if (amount == 0) return;
   MembershipIntervalBytes& bytes = membership_interval_bytes_[membership_interval];
-  bytes.add_bytes(tenant, factor * usage.byte_count);
+  bytes.add_bytes(counter_id, factor * amount);
   if (bytes.tenants.empty()) membership_interval_bytes_.erase(membership_interval);
-  if (const std::pair id(membership_interval, tenant); changed_bytes_.empty() || changed_bytes_.back() != id)
+  if (const std::pair id(membership_interval, counter_id); changed_bytes_.empty() || changed_bytes_.back() != id)
     changed_bytes_.push_back(id);
 }
 

@@ -20,7 +20,11 @@ struct MembershipIntervalSummary {
 // What `record` adds to `StorageUsage::byte_count`. `key` includes the tenant.
 std::int64_t get_quota_bytes(std::string_view key, const Record& record);
 
-// `StorageUsage::byte_count` of one membership interval, by tenant.
+// The id of the counter for the usage ledger that `record` adds to, and the amount. That is the tenant and its
+// `get_quota_bytes`, except for a dirty flag.
+std::pair<TenantId, std::int64_t> get_ledger_count(std::string_view key, const Record& record);
+
+// `StorageUsage::byte_count` of one membership interval, by tenant. `tenants` also has the counters of dirty flags.
 struct MembershipIntervalBytes {
   void add_bytes(TenantId tenant, std::int64_t change);
 

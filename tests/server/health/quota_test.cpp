@@ -16,7 +16,8 @@ class QuotaTest : public HealthFixture {
  protected:
   static constexpr std::uint32_t kQuotaStripeCount = 10;
 
-  explicit QuotaTest(std::size_t cell_count = 1) {
+  explicit QuotaTest(std::size_t cell_count = 1, std::size_t gateway_count = 1) {
+    config_.gateway_count = gateway_count;
     config_.node_count = 12 * cell_count;
     if (cell_count > 1) config_.controller.scatter_width = 11;
     config_.node.disk_count = 1;
@@ -127,6 +128,19 @@ TEST_F(QuotaTest, TenantsBelowTheirQuotaWriteWhileTwoNodesAreDown) {
     status.Update(try_new_write());
   }
   expect_ok(status);
+}
+
+// The groups wait for their silent members for 6 s before they vote.
+TEST_F(QuotaTest, RestartedGroupsAreCountedBeforeTheyVote) {
+  put_object("archive", kQuotaStripeCount);
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) kill_node(node);
+  run_for(10s);
+  for (NodeId node = 2; node < cluster_->get_node_count(); ++node) restart_node(node);
+  QuotaGuard& guard = dynamic_cast<ObjectStore&>(get_objects()).get_quotas();
+  expect_ok(run_task(guard.wait_for_ledger(make_context(), 0)));
+  for (std::uint64_t group = 0; group < fetch_map().groups.size(); ++group)
+    EXPECT_FALSE(guard.needs_ledger(make_context(), group)) << group;
+  expect_refusal(guard.check_quota(make_context()));
 }
 
 TEST_F(QuotaTest, TenantsAtTheirQuotaAreRefusedWhileTwoNodesAreDownUntilTheyDelete) {
@@ -438,7 +452,8 @@ TEST(StorageReportIntervalTest, FollowsTheNodeCountAndNotTheHighestId) {
 // Three cells. `tenant_` has a quota of 100 small objects.
 class CellOutageQuotaTest : public QuotaTest {
  protected:
-  explicit CellOutageQuotaTest(int cell_count = 3) : QuotaTest(cell_count) {
+  explicit CellOutageQuotaTest(int cell_count = 3, std::size_t gateway_count = 1)
+      : QuotaTest(cell_count, gateway_count) {
     set_quota(100 * kSmallLayout.modeled_size);
     const ClusterMap map = fetch_map();
     for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
@@ -720,7 +735,7 @@ TEST_F(CellOutageQuotaTest, CountsExactlyIfOneOfTwoPausedCellsResumesAfterAllOth
 
 class TwoCellQuotaTest : public CellOutageQuotaTest {
  protected:
-  TwoCellQuotaTest() : CellOutageQuotaTest(2) {}
+  explicit TwoCellQuotaTest(std::size_t gateway_count = 1) : CellOutageQuotaTest(2, gateway_count) {}
 
   // No node runs both before and after it.
   void swap_running_cell(bool restarts_gateway) {
@@ -937,6 +952,52 @@ TEST_F(TwoCellQuotaTest, CountsACellThatOnlyAFollowerCouldReach) {
   expect_refusal(try_available_write());
 }
 
+// That node of the other cell reaches neither the keeper nor a majority of any group.
+TEST_F(TwoCellQuotaTest, CountsACellOfWhichOnlyOneNodeCouldReachOneOfTheOther) {
+  run_for(3s);
+  const auto get_rank_key = [](NodeId node) { return mix_bits(node + 1ULL); };
+  std::vector<NodeId> writing_nodes;
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+    if (std::ranges::count(cell_nodes_, node) == 0) writing_nodes.push_back(node);
+  }
+  std::erase(writing_nodes, std::ranges::max(writing_nodes, {}, get_rank_key));
+  for (const NodeId node : writing_nodes) partition_cell_from(cluster_->get_node_process(node));
+  partition_cell_from(cluster_->get_gateway_process(0));
+  for (const NodeId node : cell_nodes_ | std::views::drop(1)) kill_node(node);
+  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
+    cluster_->kill_process(cluster_->get_controller_process(index));
+  run_for(10s);
+  add_objects(100);
+  run_for(2s);
+  stop_nodes_and_gateway();
+  cluster_->heal_partitions();
+  restart_controllers();
+  restart_cell();
+  run_for(15s);
+  restart_gateway();
+  expect_refusal(try_available_write());
+}
+
+class IdleGatewayQuotaTest : public TwoCellQuotaTest {
+ protected:
+  IdleGatewayQuotaTest() : TwoCellQuotaTest(/*gateway_count=*/2) {}
+};
+
+// The second gateway serves no request, and is the only process that runs both during the writes and afterwards.
+TEST_F(IdleGatewayQuotaTest, CountsACellThatTookWritesWithoutAController) {
+  kill_cell();
+  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
+    cluster_->kill_process(cluster_->get_controller_process(index));
+  add_objects(100);
+  run_for(2s);
+  stop_nodes_and_gateway();
+  restart_controllers();
+  restart_cell();
+  run_for(15s);
+  restart_gateway();
+  expect_refusal(try_available_write());
+}
+
 using KnownIssueTwoCellQuota = TwoCellQuotaTest;
 
 TEST_F(KnownIssueTwoCellQuota, CountsACellThatTookWritesWithoutAController) {
@@ -952,6 +1013,21 @@ TEST_F(KnownIssueTwoCellQuota, CountsACellThatTookWritesWithoutAController) {
   restart_gateway();
   const Status status = try_available_write();
   EXPECT_NONFATAL_FAILURE(expect_refusal(status), "OK");
+}
+
+using KnownIssueLastDelete = TwoCellQuotaTest;
+
+TEST_F(KnownIssueLastDelete, CountsIfItsGroupFailsAtOnce) {
+  const Bytes key = find_keys(1, absl::StatusCode::kNotFound).at(0);
+  put_object(key, kQuotaStripeCount);
+  run_for(3s);
+  expect_ok(run_task(get_objects().delete_object(make_context(), key)));
+  const ClusterMap map = fetch_map();
+  for (const DiskId disk : map.groups[KeyLocation(make_tenant_key(tenant_, key), map.groups.size()).get_group()].disks)
+    kill_node(disk.node);
+  run_for(15s);
+  const Status status = try_available_write();
+  EXPECT_NONFATAL_FAILURE(expect_ok(status), "storage quota");
 }
 
 // The two runs of the proof in docs/developers/failures.md. In both, the remaining cell must accept writes, and it then
@@ -976,6 +1052,36 @@ TEST_P(UnreportedCellQuotaTest, WritesThatReachedNoOtherProcessCountWhenTheirCel
   }
   run_for(15s);
   GetParam() == 0 ? expect_ok(try_available_write()) : expect_refusal(try_available_write());
+}
+
+// Unlike in that proof, nodes of the other cell run during the writes. The parameters are the index of the only such
+// node in its cell, or no value for all, and whether only the gateway reaches them.
+class ReachableCellQuotaTest : public TwoCellQuotaTest,
+                               public testing::WithParamInterface<std::tuple<std::optional<int>, bool>> {};
+INSTANTIATE_TEST_SUITE_P(Nodes, ReachableCellQuotaTest,
+                         testing::Combine(testing::Values(std::nullopt, 1, 3, 6), testing::Bool()));
+
+TEST_P(ReachableCellQuotaTest, CountsACellThatTookWritesWithoutAController) {
+  const auto [running_index, is_partitioned] = GetParam();
+  run_for(3s);
+  for (const NodeId node : cell_nodes_) {
+    if (running_index && node != cell_nodes_.at(*running_index)) kill_node(node);
+  }
+  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
+    cluster_->kill_process(cluster_->get_controller_process(index));
+  for (NodeId node = 0; is_partitioned && node < cluster_->get_node_count(); ++node) {
+    if (std::ranges::count(cell_nodes_, node) == 0) partition_cell_from(cluster_->get_node_process(node));
+  }
+  run_for(10s);
+  add_objects(100);
+  run_for(2s);
+  stop_nodes_and_gateway();
+  cluster_->heal_partitions();
+  restart_controllers();
+  restart_cell();
+  run_for(15s);
+  restart_gateway();
+  expect_refusal(try_available_write());
 }
 
 // The parameter tells whether the controllers are cut off from all nodes while the cell takes the writes.

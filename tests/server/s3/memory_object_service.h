@@ -38,6 +38,10 @@ class MemoryObjectService final : public ObjectService {
   [[nodiscard]] WriteEpochs get_write_epochs() const override;
   [[nodiscard]] bool is_listing_available() const override { return has_all_quorums; }
   [[nodiscard]] bool is_upgrade_finalized() const override { return is_finalized; }
+  [[nodiscard]] bool has_quota(TenantId /*tenant*/) const override { return has_quotas; }
+  [[nodiscard]] bool is_usage_counted(TenantId /*tenant*/, TimePoint /*time*/) const override {
+    return !has_frozen_groups;
+  }
   Task<std::vector<OverdueCollection>> take_overdue_collections() override;
 
   Record get_record(TenantId tenant, const Bytes& key);  // Also a tombstone.
@@ -51,6 +55,8 @@ class MemoryObjectService final : public ObjectService {
   Status queue_status;
   bool has_all_quorums = true;
   bool is_finalized = true;
+  bool has_quotas = false;
+  bool has_frozen_groups = false;
   Duration part_restoration_duration{};  // Of all parts of one object.
   Duration write_timeout = 1h;  // An epoch lasts this long, and is then settled. Change it only in the first epoch.
 

@@ -39,22 +39,13 @@ foreach(seed RANGE 1 12)
   set_tests_properties(FaultCampaign.splits_seed_${seed} PROPERTIES LABELS campaign)
 endforeach()
 
-# Seed 4 restarts all nodes but two, and a write reaches its deadline before the ledger has counted its group.
-add_test(NAME FaultCampaign.quotas_seeds_1_to_3 COMMAND fault_campaign --count 3 --part quotas)
-add_test(NAME KnownIssueLedgerLag.quotas_seed_4 COMMAND fault_campaign --first-seed 4 --part quotas)
-add_test(NAME FaultCampaign.quotas_seeds_5_to_16 COMMAND fault_campaign --first-seed 5 --count 12 --part quotas)
-set_tests_properties(FaultCampaign.quotas_seeds_1_to_3 KnownIssueLedgerLag.quotas_seed_4
-                     FaultCampaign.quotas_seeds_5_to_16 PROPERTIES LABELS campaign)
-set_tests_properties(KnownIssueLedgerLag.quotas_seed_4
-                     PROPERTIES PASS_REGULAR_EXPRESSION "got an error for lack of a measurement")
-
 foreach(seed RANGE 1 8)
   add_test(NAME FaultCampaign.configurations_seed_${seed}
            COMMAND fault_campaign --first-seed ${seed} --part configurations)
   set_tests_properties(FaultCampaign.configurations_seed_${seed} PROPERTIES LABELS campaign)
 endforeach()
 
-foreach(part parts partitions)
+foreach(part quotas parts garbage partitions)
   add_test(NAME FaultCampaign.${part} COMMAND fault_campaign --count 16 --part ${part})
   set_tests_properties(FaultCampaign.${part} PROPERTIES LABELS campaign)
 endforeach()

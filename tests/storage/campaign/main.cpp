@@ -30,9 +30,9 @@ int main(int argc, char** argv) {
   app.add_option("--first-seed", first_seed, "The first seed");
   app.add_option("--count", seed_count, "The number of consecutive seeds");
   app.add_option("--part", part, "The simulation to run for each seed")
-      ->check(
-          CLI::IsMember({"all", "faults", "devices", "logs", "splits", "outages", "racks", "zones", "reboots", "races",
-                         "availability", "partitions", "forks", "quotas", "parts", "volumes", "configurations"}));
+      ->check(CLI::IsMember({"all", "faults", "devices", "logs", "splits", "outages", "racks", "zones", "reboots",
+                             "races", "availability", "partitions", "forks", "quotas", "parts", "garbage", "volumes",
+                             "configurations"}));
   CLI11_PARSE(app, argc, argv);
 
   bool has_failed = false;
@@ -54,6 +54,7 @@ int main(int argc, char** argv) {
     run_part("quotas", tierq::campaign::run_quota_campaign);
     run_part("parts", tierq::campaign::run_part_campaign);
     run_part("configurations", tierq::campaign::run_configuration_campaign);
+    run_part("garbage", tierq::campaign::run_garbage_campaign);
     run_part("forks", tierq::campaign::run_fork_campaign);
     run_part("volumes", tierq::campaign::run_volume_campaign);
   }

@@ -16,4 +16,8 @@ CampaignResult run_quota_campaign(std::uint64_t seed);
 // collected.
 CampaignResult run_part_campaign(std::uint64_t seed);
 
+// Aborts, replaces and deletes multipart objects while three to eight of 18 nodes stop, and may restart the gateway
+// after each request. No write below the quota may get 507, and the count must be exact again after the outage.
+CampaignResult run_garbage_campaign(std::uint64_t seed);
+
 }  // namespace tierq::campaign

@@ -207,6 +207,11 @@ class ObjectService {
   // Whether values may be stored that version 0.6.0 cannot read.
   [[nodiscard]] virtual bool is_upgrade_finalized() const = 0;
 
+  [[nodiscard]] virtual bool has_quota(TenantId /*tenant*/) const { return false; }
+
+  // Whether the usage ledger has every write that was acknowledged before `time`, or `tenant` has no quota.
+  [[nodiscard]] virtual bool is_usage_counted(TenantId /*tenant*/, TimePoint /*time*/) const { return true; }
+
   // Asks a few nodes for the collection entries that no gateway has advanced within their timeouts.
   virtual Task<std::vector<OverdueCollection>> take_overdue_collections() = 0;
 

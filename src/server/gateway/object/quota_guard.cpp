@@ -5,12 +5,16 @@
 
 #include "control/client/controller_link.h"
 #include "runtime/signal.h"
+#include "storage/store/dirty_flag.h"
 
 namespace tierq {
 namespace {
 
 // Bounds what a tenant can write beyond its quota. A change of the keeper takes less.
 constexpr Duration kMaxLedgerAge = 4s;
+
+// The keeper selects the members whose counters it reads at most this long before the time of a measurement.
+constexpr Duration kMaxSurveyDuration = 2s;
 
 constexpr Duration kMaxWaitTime = 5s;
 constexpr Duration kRetryDelay = 50ms;
@@ -33,8 +37,17 @@ bool QuotaGuard::needs_ledger(const RequestContext& context, std::uint64_t key_h
          runtime_.now() - kMaxLedgerAge;
 }
 
-Task<Status> QuotaGuard::wait_for_ledger(const RequestContext& context, std::uint64_t key_hash) {
+void QuotaGuard::handle_tenant_change() {
+  const auto has_quota = [this](TenantId tenant) { return tenants_.find_quota(tenant).has_value(); };
+  if (reader_.is_polling() || std::ranges::none_of(tenants_.list_tenant_ids(), has_quota)) return;
   reader_.start_polling([this] { return maps_.get_controller_link().get_peer(); });
+}
+
+bool QuotaGuard::has_counted_all_groups(TimePoint time) const {
+  return reader_.get_ledger().frozen.empty() && reader_.get_measurement_time() >= time + kMaxSurveyDuration;
+}
+
+Task<Status> QuotaGuard::wait_for_ledger(const RequestContext& context, std::uint64_t key_hash) {
   const TimePoint deadline = std::min(context.deadline, runtime_.now() + kMaxWaitTime);
   for (Duration delay = 1ms; needs_ledger(context, key_hash); delay = std::min(2 * delay, kRetryDelay)) {
     if (runtime_.now() >= deadline)
@@ -47,8 +60,17 @@ Task<Status> QuotaGuard::wait_for_ledger(const RequestContext& context, std::uin
 
 Status QuotaGuard::check_quota(const RequestContext& context) const {
   const std::optional<std::uint64_t> quota = tenants_.find_quota(context.tenant);
-  if (context.is_quota_exempt || !quota || std::cmp_less(reader_.get_ledger().get_byte_count(context.tenant), *quota))
+  const UsageLedger& ledger = reader_.get_ledger();
+  if (context.is_quota_exempt || !quota || std::cmp_less(ledger.get_byte_count(context.tenant), *quota))
     return absl::OkStatus();
+  const auto has_flag = [&](DirtyFlagKind kind) {
+    return ledger.get_byte_count(get_flag_counter_id(context.tenant, kind)) > 0;
+  };
+  if (has_flag(DirtyFlagKind::kStalled) || (has_flag(DirtyFlagKind::kPending) && !ledger.frozen.empty())) {
+    return absl::UnavailableError(
+        "the tenant's storage quota is used up, but that may include deleted or replaced parts, whose size is unknown "
+        "until all groups are available; retry later");
+  }
   return absl::OutOfRangeError("the tenant has reached its storage quota; delete objects or have the quota raised");
 }
 

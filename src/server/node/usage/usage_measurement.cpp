@@ -1,6 +1,7 @@
 #include "server/node/usage/usage_measurement.h"
 
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
@@ -37,12 +38,21 @@ struct MemberBytes {
 
 using GroupMembers = absl::InlinedVector<MemberBytes, kGroupMajority>;
 
-// At most two members miss a write, so the median of five has it. Among the members that agree with that one, the
-// median change excludes those that have only now merged an old write.
-NodeId select_median_node(GroupMembers& members) {
+std::pair<std::int64_t, std::uint64_t> get_counters(const MemberBytes& member) {
+  return {member.byte_count, member.checksum};
+}
+
+// Selects the member whose counters stand for the group. At most two members miss a write, so the median of five
+// `voters` has it. Without five, `restarted` members count too. Two of those may also be rolled back, so five must then
+// agree. Among the agreeing members, the median change excludes those that have only now merged an old write.
+std::optional<NodeId> select_counting_node(GroupMembers voters, const GroupMembers& restarted) {
+  const bool has_majority = voters.size() >= kGroupMajority;
+  GroupMembers members = std::move(voters);
+  if (!has_majority) members.insert(members.end(), restarted.begin(), restarted.end());
+  if (members.empty()) return std::nullopt;
   std::ranges::sort(members);
-  const auto get_counters = [](const MemberBytes& member) { return std::pair(member.byte_count, member.checksum); };
   const auto agreeing = std::ranges::equal_range(members, get_counters(members[members.size() / 2]), {}, get_counters);
+  if (!has_majority && agreeing.size() < kGroupMajority) return std::nullopt;
   return agreeing[std::ssize(agreeing) / 2].node;
 }
 
@@ -62,6 +72,7 @@ class Measurement {
     Status status = co_await load_newest_ledger();
     if (status.ok()) status = co_await sum_groups();
     if (status.ok()) co_await send_ledger();
+    if (!status.ok()) keep_newest_ledger();
     co_return status;
   }
 
@@ -104,7 +115,7 @@ class Measurement {
     co_return reply_count == requests.size() ? absl::OkStatus() : absl::UnavailableError("a node has not answered");
   }
 
-  // Keeps the first `kGroupMajority` answers for each group. `NodeInfo::up` is outdated without a leading controller,
+  // Keeps the first `kGroupMajority` voters of each group. `NodeInfo::up` is outdated without a leading controller,
   // so all nodes are asked. One that is marked down may have missed the loss of a slot.
   Task<> survey_groups() {
     const ClusterMap& map = maps_.get_map();
@@ -119,10 +130,15 @@ class Measurement {
         maps_.synchronize_with(node);
         return;
       }
+      const auto is_member = [&](GroupId group) {
+        return group < groups_.size() && (map.nodes[node].up || map.groups[group].find_slot(node));
+      };
       for (const auto& [group, byte_count, checksum, change] : reply.groups) {
-        if (group >= groups_.size() || groups_[group].size() == kGroupMajority) continue;
-        if (map.nodes[node].up || map.groups[group].find_slot(node))
+        if (is_member(group) && groups_[group].size() < kGroupMajority)
           groups_[group].push_back({byte_count, checksum, change, node});
+      }
+      for (const auto& [group, byte_count, checksum, change] : reply.restarted_groups) {
+        if (is_member(group)) restarted_members_[group].push_back({byte_count, checksum, change, node});
       }
     };
     (co_await run_calls(calls, add_members)).IgnoreError();
@@ -155,25 +171,31 @@ class Measurement {
     UsageLedger previous = ledger_;
     previous.apply_splits(maps_.get_map());
     LedgerUpdate update(std::move(previous), version_ != LedgerVersion{}, groups_.size());
-    std::map<std::pair<NodeId, std::uint8_t>, std::vector<GroupId>> assignments;  // By node and class.
+    std::map<std::pair<NodeId, std::uint8_t>, control::SumTenantBytes> assignments;  // By node and class.
     bool has_missing_group = false;
     for (GroupId group = 0; group < groups_.size(); ++group) {
-      if (groups_[group].size() < kGroupMajority) {
+      const bool needs_restarted = groups_[group].size() < kGroupMajority;
+      const std::optional<NodeId> node =
+          select_counting_node(std::move(groups_[group]), needs_restarted ? restarted_members_[group] : GroupMembers());
+      if (!node) {
         update.add_missing_group(group);
         has_missing_group = true;
-      } else {
-        assignments[{select_median_node(groups_[group]), update.get_group_class(group)}].push_back(group);
+        continue;
       }
+      control::SumTenantBytes& request = assignments[{*node, update.get_group_class(group)}];
+      request.groups.push_back(group);
+      if (needs_restarted) request.restarted_groups.push_back(group);
     }
     if (assignments.empty()) co_return absl::UnavailableError("no group has a majority of voting members that answer");
 
     sum_time_ = runtime_.now();
     const Duration change_window = has_missing_group ? get_ledger_age() : Duration::zero();
     Calls<control::SumTenantBytes> calls;
-    for (auto& [key, groups] : assignments)
-      calls.emplace_back(key.first,
-                         control::SumTenantBytes{
-                             .groups = std::move(groups), .change_window = change_window, .split_count = split_count_});
+    for (auto& [key, request] : assignments) {
+      request.change_window = change_window;
+      request.split_count = split_count_;
+      calls.emplace_back(key.first, std::move(request));
+    }
     const auto add_sum = [&](std::size_t index, const control::SumTenantBytes::Reply& reply) {
       update.add_sum(update.get_group_class(calls[index].second.groups.front()), reply.tenants, reply.changes);
     };
@@ -199,10 +221,20 @@ class Measurement {
     }
   }
 
+  // This node may be the only one of its groups that reaches a holder of that ledger.
+  void keep_newest_ledger() {
+    const auto self = std::ranges::find(holders_, self_, &Holder::node);
+    if (self == holders_.end() || self->state.version >= version_) return;
+    const Duration node_time = runtime_.now().time_since_epoch() - get_ledger_age();
+    maps_.get_node_peer(self_).send_one_way(
+        control::StoreUsageLedger{std::nullopt, version_, std::move(ledger_), node_time});
+  }
+
   NodeId self_;
   MapClient& maps_;
   Runtime& runtime_;
   std::vector<GroupMembers> groups_;
+  absl::flat_hash_map<GroupId, GroupMembers> restarted_members_;
   std::uint8_t split_count_;
   std::vector<Holder> holders_;
   LedgerVersion version_;

@@ -32,7 +32,8 @@ UsageService::UsageService(NodeState node, rpc::Server& server) : node_(node) {
 // A member that is catching up copies records that the ledger already has.
 void UsageService::log_change(MembershipInterval membership_interval, std::string_view key, const Record& previous,
                               const Record& record) {
-  const std::int64_t byte_count = get_quota_bytes(key, record) - get_quota_bytes(key, previous);
+  const auto [counter_id, amount] = get_ledger_count(key, record);
+  const std::int64_t byte_count = amount - get_ledger_count(key, previous).second;
   if (byte_count == 0) return;
   const Membership* membership = node_.memberships.find_membership(membership_interval.group);
   if (membership == nullptr || !membership->is_synced() || membership->membership_interval != membership_interval)
@@ -40,7 +41,7 @@ void UsageService::log_change(MembershipInterval membership_interval, std::strin
   const TimePoint now = node_.runtime.now();
   while (!changes_.empty() && changes_.front().time < now - kMaxUsageChangeAge) changes_.pop_front();
   const auto key_hash = static_cast<std::uint32_t>(node_.memberships.locate_key(key).get_hash());
-  changes_.push_back({now, key_hash, consume_key_part<TenantId>(key), byte_count});
+  changes_.push_back({now, key_hash, counter_id, byte_count});
 }
 
 std::ranges::subrange<std::deque<UsageService::Change>::const_iterator> UsageService::get_changes(
@@ -83,10 +84,11 @@ control::ListGroupBytes::Reply UsageService::list_group_bytes() const {
     changes[get_group(change)] += change.byte_count;
   control::ListGroupBytes::Reply reply{.ledger = get_state(), .split_count = node_.maps.get_map().split.count};
   for (const auto& [group, membership] : node_.memberships.get_memberships()) {
-    if (!membership->is_synced()) continue;
+    if (membership->state == MemberState::kJoining) continue;
     const MembershipIntervalBytes& bytes =
         node_.records.get_usage().get_membership_interval_bytes(membership->membership_interval);
-    reply.groups.push_back({group, bytes.byte_count, bytes.checksum, changes[group]});
+    (membership->is_synced() ? reply.groups : reply.restarted_groups)
+        .push_back({group, bytes.byte_count, bytes.checksum, changes[group]});
   }
   return reply;
 }
@@ -97,7 +99,9 @@ Result<control::SumTenantBytes::Reply> UsageService::sum_tenant_bytes(const cont
   TenantBytesSum sum;
   for (const GroupId group : request.groups) {
     const Membership* membership = node_.memberships.find_membership(group);
-    if (membership == nullptr || !membership->is_synced())
+    const MemberState state = membership == nullptr ? MemberState::kJoining : membership->state;
+    if (state != MemberState::kSynced &&
+        (state != MemberState::kRestarted || !std::ranges::binary_search(request.restarted_groups, group)))
       return absl::UnavailableError(fmt::format("the node does not vote in group {}", group));
     const auto& byte_counts =
         node_.records.get_usage().get_membership_interval_bytes(membership->membership_interval).tenants;

@@ -247,8 +247,11 @@ Task<Result<bool>> try_complete_upload(Operation& operation, UploadCloser& close
   std::vector<AffectedUpload> affected_uploads = list_affected_uploads(upload, parts, *current);
   // Later attempts race other completions, and must not give them more time.
   if (!closer.has_begun_completion()) {
-    for (const AffectedUpload& affected : affected_uploads)
-      co_await PartCollector::announce_upload(operation.store, affected);
+    for (AffectedUpload& affected : affected_uploads) {
+      const Status status =
+          co_await PartCollector::announce_upload(operation.store, affected, make_object_key(upload.name));
+      if (!status.ok()) co_return status;
+    }
   }
   const Status status = co_await closer.begin_completion(upload, completion, is_conditional);
   // A completion that a concurrent write has superseded succeeds without a manifest.

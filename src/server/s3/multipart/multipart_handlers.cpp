@@ -25,13 +25,16 @@ Task<Status> check_part_in_object(Operation& operation, const PartKey& part) {
 }
 
 // Makes the attempt with `metadata` the current one. Yields whether the part had a pointer before.
-Task<Result<bool>> write_part_pointer(Operation& operation, const PartKey& part, Bytes metadata) {
+Task<Result<bool>> write_part_pointer(Operation& operation, const PartKey& part, Bytes metadata,
+                                      AffectedUpload& upload) {
   TenantStore& store = operation.store;
   const Bytes key = make_part_key({part.upload_id, part.part_number, kPartPointerId});
   const auto writer = co_await store.write_bytes(key, {}, std::nullopt);
   if (!writer.ok()) co_return writer.status();
   const bool had_pointer = (*writer)->get_previous_record().exists;
-  if (had_pointer) co_await PartCollector::announce_upload(store, {part.upload_id, operation.get_name()});
+  if (had_pointer) {
+    if (Status status = co_await PartCollector::announce_upload(store, upload, key); !status.ok()) co_return status;
+  }
   if (Status status = co_await store.commit_object(**writer, std::move(metadata)); !status.ok()) co_return status;
   co_return had_pointer;
 }
@@ -89,11 +92,11 @@ Task<Result<PartMetadata>> store_part(Operation& operation, bool is_copy) {
   Status status = co_await operation.store.commit_object(*content->writer, encoded);
   // The writes of one key order the attempts by their ends, whatever the gateways' clocks say.
   Result<bool> had_pointer = false;
-  if (status.ok()) had_pointer = co_await write_part_pointer(operation, part, encoded);
+  AffectedUpload affected{upload->id, upload->name};
+  if (status.ok()) had_pointer = co_await write_part_pointer(operation, part, encoded, affected);
   status.Update(had_pointer.status());
   if (status.ok()) status = co_await check_committed_part(operation, *upload, part, metadata, *had_pointer);
-  if (!status.ok() || *had_pointer)
-    operation.collector.schedule_upload(operation.identity.tenant, {upload->id, upload->name});
+  if (!status.ok() || *had_pointer) operation.collector.schedule_upload(operation.identity.tenant, std::move(affected));
   if (status.ok()) status = co_await operation.store.confirm_commit(*content->writer);
   if (!status.ok()) co_return status;
   co_return metadata;

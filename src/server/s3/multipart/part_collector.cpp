@@ -16,7 +16,9 @@ constexpr Duration kMaxSweepDelay = 1s;
 
 constexpr Duration kMaxProbeDuration = 1s;
 
-bool is_outage(const Status& status) { return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status); }
+Task<Status> flag_upload(const TenantStore& store, AffectedUpload& upload, Bytes written_key) {
+  return store_pending_flag(store, upload.id, {upload.object, upload.delay}, std::move(written_key), upload.flag_keys);
+}
 
 }  // namespace
 
@@ -78,7 +80,11 @@ class PartCollector::Sweep {
       if (status.ok() && garbage->phase == UploadPhase::kUnreferenced)
         status = co_await clear_credits(store_, upload.object, upload.upload_id);
       if (!status.ok()) co_return status;
-      co_return co_await delete_garbage(store_, std::move(*garbage));
+      AffectedUpload affected{upload.upload_id, upload.object};
+      status =
+          co_await delete_garbage(store_, std::move(*garbage), {affected.object, affected.delay}, affected.flag_keys);
+      if (!affected.flag_keys.empty()) collector_.schedule_upload(store_.get_tenant(), std::move(affected));
+      co_return status;
     }
     state_.needs_sweep = true;
     if (candidates_.size() < kMaxCandidateCount) candidates_.emplace(upload.upload_id, candidate);
@@ -110,30 +116,38 @@ PartCollector::PartCollector(Runtime& runtime, ObjectService& objects, BucketCac
 
 void PartCollector::schedule_sweep(TenantId tenant) { tenants_[tenant].needs_sweep = true; }
 
-Task<> PartCollector::announce_upload(const TenantStore& store, AffectedUpload upload) {
-  (co_await store_collection_intent(store, upload.id, {std::move(upload.object), upload.delay})).IgnoreError();
+Task<Status> PartCollector::announce_upload(const TenantStore& store, AffectedUpload& upload, Bytes written_key) {
+  (co_await store_collection_intent(store, upload.id, {upload.object, upload.delay})).IgnoreError();
+  co_return co_await flag_upload(store, upload, std::move(written_key));
 }
 
-Task<std::optional<AffectedUpload>> PartCollector::announce_current_upload(const TenantStore& store, ObjectName object,
-                                                                           Duration delay) {
+Task<Status> PartCollector::announce_current_upload(const TenantStore& store, ObjectName object, Duration delay,
+                                                    std::optional<AffectedUpload>& upload) {
   TenantStore free_store = store.make_check_store();
   const Result<Record> record = co_await free_store.read_record(make_object_key(object));
-  std::optional<AffectedUpload> upload = find_manifest_upload(object, record.value_or(Record()), delay);
-  if (upload) co_await announce_upload(store, *upload);
-  co_return upload;
+  std::optional<AffectedUpload> current = find_manifest_upload(object, record.value_or(Record()), delay);
+  if (!current) co_return absl::OkStatus();
+  upload = std::move(current);
+  co_return co_await announce_upload(store, *upload, make_object_key(object));
 }
 
 Task<Status> PartCollector::delete_object_version(TenantStore& store, ObjectName object, Record record) {
-  const std::optional<AffectedUpload> upload = find_manifest_upload(object, record, kDeletedPartsDelay);
+  std::optional<AffectedUpload> upload = find_manifest_upload(object, record, kDeletedPartsDelay);
   Bytes metadata;
-  if (upload && !co_await announce_delete(store, *upload)) metadata = make_delete_credit(upload->id, record);
+  if (upload) {
+    const Result<bool> can_collect = co_await announce_delete(store, *upload);
+    if (!can_collect.ok()) co_return can_collect.status();
+    if (!*can_collect) metadata = make_delete_credit(upload->id, record);
+  }
   const Status status =
       co_await store.delete_object(make_object_key(object), record.version, nullptr, std::move(metadata));
   if (upload) schedule_upload(store.get_tenant(), *upload);
   co_return status;
 }
 
-Task<bool> PartCollector::announce_delete(const TenantStore& store, AffectedUpload upload) {
+Task<Result<bool>> PartCollector::announce_delete(const TenantStore& store, AffectedUpload& upload) {
+  if (Status status = co_await flag_upload(store, upload, make_object_key(upload.object)); !status.ok())
+    co_return status;
   const Status status = co_await store_collection_intent(store, upload.id, {upload.object, upload.delay});
   if (!store.is_upgrade_finalized()) co_return true;
   if (is_outage(status)) co_return false;
@@ -145,16 +159,18 @@ Task<bool> PartCollector::announce_delete(const TenantStore& store, AffectedUplo
 
 Task<Result<bool>> PartCollector::abort_upload(TenantStore& store, BucketCache& buckets, ObjectName object,
                                                UniqueId id) {
-  const Status status = co_await store_collection_intent(store, id, {object, kReplacedPartsDelay});
+  AffectedUpload upload{id, object};
+  if (Status status = co_await flag_upload(store, upload, make_upload_key(object, id)); !status.ok()) co_return status;
+  const Status status = co_await store_collection_intent(store, id, {object, upload.delay});
   const bool needs_credit = store.is_upgrade_finalized() && is_outage(status);
   const Result<bool> is_aborted = co_await UploadCloser(store, buckets).abort_upload(object, id, needs_credit);
-  schedule_upload(store.get_tenant(), {id, object});
+  schedule_upload(store.get_tenant(), std::move(upload));
   co_return is_aborted;
 }
 
 void PartCollector::schedule_upload(TenantId tenant, AffectedUpload upload) {
   schedule_sweep(tenant);
-  uploads_.schedule_upload(tenant, upload.id, {std::move(upload.object), upload.delay});
+  uploads_.schedule_upload(tenant, upload.id, {std::move(upload.object), upload.delay}, std::move(upload.flag_keys));
 }
 
 Task<> PartCollector::sweep_tenant(TenantId tenant, TenantState& state) {

@@ -25,6 +25,7 @@ struct AffectedUpload {
   UniqueId id;
   ObjectName object;
   Duration delay = kReplacedPartsDelay;  // Only the delete of the object may shorten it.
+  DirtyFlagKeys flag_keys;               // Those that its announcements have written.
 };
 
 // Returns no value unless `record`, of the key of `object`, is a manifest.
@@ -43,16 +44,17 @@ class PartCollector {
   // Call when an authenticated request of `tenant` may have left garbage.
   void schedule_sweep(TenantId tenant);
 
-  // Call before the write, so that another gateway collects `upload` if this one stops. After a failure, a sweep does.
-  static Task<> announce_upload(const TenantStore& store, AffectedUpload upload);
+  // Call before the write of `written_key`, so that another gateway collects `upload` if this one stops. It needs only
+  // the group of that key. After a failure, the write must not begin.
+  static Task<Status> announce_upload(const TenantStore& store, AffectedUpload& upload, Bytes written_key);
 
   // The same before the delete of the upload's object. Yields false if the collector lacks a group that it needs, so
   // that only `delete_object_version` would take the parts off the quota.
-  static Task<bool> announce_delete(const TenantStore& store, AffectedUpload upload);
+  static Task<Result<bool>> announce_delete(const TenantStore& store, AffectedUpload& upload);
 
-  // The same for the upload of the object's current version. Yields no value if that has no parts, or is unreadable.
-  static Task<std::optional<AffectedUpload>> announce_current_upload(const TenantStore& store, ObjectName object,
-                                                                     Duration delay);
+  // The same for the upload of the object's current version. Sets `upload` unless that has no parts, or is unreadable.
+  static Task<Status> announce_current_upload(const TenantStore& store, ObjectName object, Duration delay,
+                                              std::optional<AffectedUpload>& upload);
 
   // Deletes `record`, of the key of `object`, and collects its parts. Fails with kAlreadyExists, and without effect, if
   // the key has another version.

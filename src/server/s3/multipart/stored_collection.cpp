@@ -10,17 +10,18 @@ namespace {
 constexpr Duration kTakeoverDelay = 5s;
 constexpr Duration kMaxIntentDuration = 1s;
 
-Bytes make_collection_key(UniqueId upload_id) { return kCollectionKeyPrefix + format_id(upload_id); }
-
 }  // namespace
+
+Bytes make_collection_key(UniqueId upload_id) { return kCollectionKeyPrefix + format_id(upload_id); }
 
 std::optional<UniqueId> parse_collection_key(std::string_view key) {
   return key.starts_with(kCollectionKeyPrefix) ? parse_id(key.substr(1)) : std::nullopt;
 }
 
-Task<Result<StoredCollection>> load_collection(const TenantStore& store, UniqueId upload_id) {
+Task<Result<StoredCollection>> load_collection(const TenantStore& store, UniqueId upload_id,
+                                               std::optional<Bytes> flag_key) {
   TenantStore free_store = store.make_check_store();
-  const Result<Record> record = co_await free_store.read_record(make_collection_key(upload_id));
+  const Result<Record> record = co_await free_store.read_record(flag_key.value_or(make_collection_key(upload_id)));
   if (!record.ok()) co_return record.status();
   if (!record->exists) co_return StoredCollection{upload_id};
   const std::optional<CollectionEntry> entry = wire::decode<CollectionEntry>(record->metadata);

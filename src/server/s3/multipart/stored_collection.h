@@ -32,11 +32,17 @@ struct StoredCollection {
   Version version;
 };
 
+Bytes make_collection_key(UniqueId upload_id);
+
+// Whether an operation has failed because its group is unavailable.
+inline bool is_outage(const Status& status) { return absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status); }
+
 // Returns no value unless `key` is that of an upload's collection entry.
 std::optional<UniqueId> parse_collection_key(std::string_view key);
 
-// All of these are free of charge.
-Task<Result<StoredCollection>> load_collection(const TenantStore& store, UniqueId upload_id);
+// All of these are free of charge. With `flag_key`, this reads that dirty flag instead of the entry.
+Task<Result<StoredCollection>> load_collection(const TenantStore& store, UniqueId upload_id,
+                                               std::optional<Bytes> flag_key = {});
 
 // Gives the entry `state`, and creates it if necessary. Gives up soon, because a request waits for it.
 Task<Status> store_collection_intent(const TenantStore& store, UniqueId upload_id, CollectionState state);

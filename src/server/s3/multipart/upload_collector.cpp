@@ -18,9 +18,11 @@ constexpr Duration kFirstStepDelay = 500ms;
 
 constexpr Duration kOfferPollInterval = 10s;
 
+// A ledger has normally counted a step's writes after this time.
+constexpr Duration kFlagRemovalDelay = 4s;
+
 bool is_transient(const Status& status) {
-  return is_busy(status) || absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status) ||
-         absl::IsAlreadyExists(status);
+  return is_busy(status) || is_outage(status) || absl::IsAlreadyExists(status);
 }
 
 // Shortens `state.delay` if the upload was aborted. The keys of an upload with a marker are left to the sweeps.
@@ -55,16 +57,20 @@ Task<Status> replace_unless_full(TenantStore& store, StoredCollection& entry, Du
 
 }  // namespace
 
+std::optional<UploadCollector::FirstStepId> UploadCollector::Step::get_first_step_id() const {
+  if (state.phase != UploadPhase::kUnknown || offered_version || finish_time || is_completion) return std::nullopt;
+  return FirstStepId(upload_id, state.delay);
+}
+
 UploadCollector::UploadCollector(Runtime& runtime, ObjectService& objects, BucketCache& buckets)
     : runtime_(runtime), objects_(objects), buckets_(buckets) {
   tasks_.spawn(take_offered_entries());
 }
 
-void UploadCollector::schedule_upload(TenantId tenant, UniqueId upload_id, CollectionState state) {
-  const std::pair id(upload_id, state.delay);
-  const auto queue = queues_.find(tenant);
-  if (queue != queues_.end() && queue->second.first_steps.contains(id)) return;
-  if (enqueue_step(tenant, {upload_id, std::move(state)}, kFirstStepDelay)) queues_.at(tenant).first_steps.insert(id);
+void UploadCollector::schedule_upload(TenantId tenant, UniqueId upload_id, CollectionState state,
+                                      DirtyFlagKeys flag_keys) {
+  enqueue_step(tenant, {.upload_id = upload_id, .state = std::move(state), .flag_keys = std::move(flag_keys)},
+               kFirstStepDelay);
 }
 
 // A completion that is still stored after the delay has most likely lost its gateway.
@@ -73,14 +79,23 @@ void UploadCollector::schedule_completion(TenantId tenant, UniqueId upload_id, O
                kDeletedPartsDelay);
 }
 
-bool UploadCollector::enqueue_step(TenantId tenant, Step step, Duration delay) {
+void UploadCollector::enqueue_step(TenantId tenant, Step step, Duration delay) {
   const auto [entry, is_new] = queues_.try_emplace(tenant, runtime_);
   TenantQueue& queue = entry->second;
-  if (queue.steps.size() == kMaxQueuedStepCount) return false;
-  queue.steps.emplace(runtime_.now() + delay, std::move(step));
+  TimePoint due_time = runtime_.now() + delay;
+  const std::optional<FirstStepId> id = step.get_first_step_id();
+  if (const auto earlier = id ? queue.first_steps.find(*id) : queue.first_steps.end();
+      earlier != queue.first_steps.end()) {
+    auto node = queue.steps.extract(earlier->second);
+    due_time = std::min(due_time, node.key());
+    node.mapped().flag_keys.merge(step.flag_keys);
+    step.flag_keys = std::move(node.mapped().flag_keys);
+  }
+  if (queue.steps.size() == kMaxQueuedStepCount) return;
+  const auto position = queue.steps.emplace(due_time, std::move(step));
+  if (id) queue.first_steps[*id] = position;
   queue.changed.notify();
   if (is_new) tasks_.spawn(run_queue(tenant, queue));
-  return true;
 }
 
 Task<> UploadCollector::take_offered_entries() {
@@ -89,6 +104,8 @@ Task<> UploadCollector::take_offered_entries() {
     for (const auto& [tenant, key, version] : co_await objects_.take_overdue_collections()) {
       if (const std::optional<UniqueId> upload_id = parse_collection_key(key))
         enqueue_step(tenant, {.upload_id = *upload_id, .offered_version = version}, {});
+      if (const std::optional<UniqueId> upload_id = parse_dirty_flag_key(key))
+        enqueue_step(tenant, {.upload_id = *upload_id, .offered_version = version, .flag_keys = {key}}, {});
     }
   }
 }
@@ -101,6 +118,7 @@ Task<> UploadCollector::run_queue(TenantId tenant, TenantQueue& queue) {
       continue;
     }
     ++queue.running_count;
+    if (const auto id = queue.steps.begin()->second.get_first_step_id()) queue.first_steps.erase(*id);
     tasks_.spawn(run_step(tenant, queue, std::move(queue.steps.extract(queue.steps.begin()).mapped())));
   }
   queues_.erase(tenant);
@@ -109,8 +127,14 @@ Task<> UploadCollector::run_queue(TenantId tenant, TenantQueue& queue) {
 Task<> UploadCollector::run_step(TenantId tenant, TenantQueue& queue, Step step) {
   TenantStore store(runtime_, objects_, tenant);
   store.set_must_wait();  // Otherwise the garbage of a tenant with a full queue would keep counting.
-  const Status status =
-      co_await (step.is_completion ? finish_completion(store, step) : advance_collection(store, step));
+  Status status;
+  if (step.finish_time) {
+    status = co_await remove_flags(store, step);
+  } else if (step.is_completion) {
+    status = co_await finish_completion(store, step);
+  } else {
+    status = co_await advance_collection(store, step);
+  }
   if (!status.ok() && (!is_transient(status) || step.retry_delay == kDeletedPartsDelay)) {
     runtime_.get_logger().warn("collecting the S3 upload {} of tenant {} failed: {}", format_id(step.upload_id), tenant,
                                status.ToString());
@@ -130,12 +154,38 @@ Task<Status> UploadCollector::finish_completion(TenantStore& store, const Step& 
   co_return co_await UploadCloser(store, buckets_).finish_completion(std::move(**upload));
 }
 
-// The entry exists before the listing, so a gateway that deletes a listed key makes the last write fail.
+Task<Status> UploadCollector::remove_flags(TenantStore& store, Step& step) {
+  if (!objects_.is_usage_counted(store.get_tenant(), *step.finish_time))
+    co_return absl::UnavailableError("the usage ledger has not counted all groups since the collection");
+  co_return co_await remove_dirty_flags(store, step.flag_keys);
+}
+
 Task<Status> UploadCollector::advance_collection(TenantStore& store, Step& step) {
+  const bool is_flag_offered = step.offered_version && !step.flag_keys.empty();
+  if (is_flag_offered) {
+    const Result<StoredCollection> flag = co_await load_collection(store, step.upload_id, *step.flag_keys.begin());
+    if (!flag.ok() || flag->version != step.offered_version) co_return flag.status();
+    step.state = flag->state;
+  }
+  const Status status = co_await advance_entry(store, step, step.offered_version && !is_flag_offered);
+  if (status.ok() && !step.flag_keys.empty()) {
+    enqueue_step(store.get_tenant(), {step.upload_id, {}, step.offered_version, step.flag_keys, runtime_.now()},
+                 kFlagRemovalDelay);
+  }
+  // In a later phase the entry subtracts all garbage, until a deletion begins under a flag. An offered entry that was
+  // unreadable has not named its object.
+  const bool is_dirty = step.state.phase == UploadPhase::kUnknown || !step.flag_keys.empty();
+  if (is_outage(status) && is_dirty && !step.state.object.bucket.empty())
+    (co_await store_stalled_flag(store, step.upload_id, step.state, step.flag_keys)).IgnoreError();
+  co_return status;
+}
+
+// The entry exists before the listing, so a gateway that deletes a listed key makes the last write fail.
+Task<Status> UploadCollector::advance_entry(TenantStore& store, Step& step, bool is_entry_offered) {
   Result<StoredCollection> entry = co_await load_collection(store, step.upload_id);
   if (!entry.ok()) co_return entry.status();
-  const bool is_announced = entry->exists() && entry->state.phase == UploadPhase::kUnknown && !step.offered_version;
-  if (step.offered_version) {
+  const bool is_announced = entry->exists() && entry->state.phase == UploadPhase::kUnknown && !is_entry_offered;
+  if (is_entry_offered) {
     if (entry->version != step.offered_version) co_return absl::OkStatus();
     step.state = entry->state;
   } else if (entry->exists()) {
@@ -165,7 +215,8 @@ Task<Status> UploadCollector::advance_collection(TenantStore& store, Step& step)
   // The sweeps delete the pointers of a current object.
   if (garbage->byte_count == 0 && !is_unreferenced) co_return co_await remove_collection(store, *entry);
   const bool is_open = garbage->phase == UploadPhase::kOpen;
-  if (garbage->phase == step.state.phase && !is_open) co_return co_await delete_garbage(store, std::move(*garbage));
+  if (garbage->phase == step.state.phase && !is_open)
+    co_return co_await delete_garbage(store, std::move(*garbage), step.state, step.flag_keys);
 
   entry->state = {step.state.object, is_unreferenced ? step.state.delay : kReplacedPartsDelay, garbage->phase};
   entry->garbage_bytes = entry->exists() ? garbage->byte_count : 0;

@@ -118,7 +118,14 @@ Task<Result<UploadGarbage>> find_unreferenced_keys(TenantStore& store, UploadKey
   co_return garbage;
 }
 
-Task<Status> delete_garbage(TenantStore& store, UploadGarbage garbage) {
+Task<Status> delete_garbage(TenantStore& store, UploadGarbage garbage, CollectionState state,
+                            DirtyFlagKeys& flag_keys) {
+  if (garbage.byte_count > 0 && flag_keys.empty()) {
+    const Status status =
+        co_await store_pending_flag(store, garbage.upload_id, std::move(state), make_collection_key(garbage.upload_id),
+                                    flag_keys, garbage.parts.size());
+    if (!status.ok()) co_return status;
+  }
   // As a precondition, it follows the delete's wait for admission, during which the part must not count again.
   const DeletePrecondition lower_entry = [&](bool /*has_begun_commit*/) {
     return record_progress(store, garbage, /*is_finished=*/false);

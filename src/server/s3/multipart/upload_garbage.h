@@ -3,7 +3,7 @@
 #include <functional>
 #include <vector>
 
-#include "server/s3/multipart/stored_collection.h"
+#include "server/s3/multipart/stored_dirty_flag.h"
 
 // Finds and deletes the keys of an upload that no object refers to.
 namespace tierq::s3 {
@@ -50,7 +50,8 @@ UploadGarbage find_replaced_attempts(const UploadKeys& upload);
 Task<Result<UploadGarbage>> find_unreferenced_keys(TenantStore& store, UploadKeys upload);
 
 // Takes each key's bytes out of the upload's collection entry before it deletes the key, so that they are never
-// subtracted twice. Requires that the upload was seen closed before its keys were listed.
-Task<Status> delete_garbage(TenantStore& store, UploadGarbage garbage);
+// subtracted twice. Requires that the upload was seen closed before its keys were listed. Unless `flag_keys` has a
+// dirty flag, it first adds one with `state`, because a key counts again until its deletion.
+Task<Status> delete_garbage(TenantStore& store, UploadGarbage garbage, CollectionState state, DirtyFlagKeys& flag_keys);
 
 }  // namespace tierq::s3

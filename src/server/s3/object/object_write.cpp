@@ -83,9 +83,9 @@ Task<Status> ObjectWrite::check_same_bucket(bool has_begun_commit) {
 }
 
 Task<Status> ObjectWrite::prepare_late_commit(std::optional<AffectedUpload>& replaced_upload) {
-  if (auto upload =
-          co_await PartCollector::announce_current_upload(operation_.store, operation_.get_name(), kReplacedPartsDelay))
-    replaced_upload = std::move(upload);
+  const Status status = co_await PartCollector::announce_current_upload(operation_.store, operation_.get_name(),
+                                                                        kReplacedPartsDelay, replaced_upload);
+  if (!status.ok()) co_return status;
   co_return co_await check_same_bucket(/*has_begun_commit=*/true);
 }
 
@@ -94,7 +94,10 @@ Task<Status> ObjectWrite::try_commit(ObjectWriter& writer, const ObjectMetadata&
   if (Status status = co_await store.prepare_commit(writer); !status.ok()) co_return status;
   std::optional<AffectedUpload> replaced_upload =
       find_manifest_upload(operation_.get_name(), writer.get_previous_record(), kReplacedPartsDelay);
-  if (replaced_upload) co_await PartCollector::announce_upload(store, *replaced_upload);
+  if (replaced_upload) {
+    if (Status status = co_await PartCollector::announce_upload(store, *replaced_upload, key_); !status.ok())
+      co_return status;
+  }
   if (Status status = co_await check_same_bucket(/*has_begun_commit=*/false); !status.ok()) co_return status;
 
   // After a pause, the write that this one would replace may belong to the next bucket.

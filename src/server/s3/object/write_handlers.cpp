@@ -65,17 +65,19 @@ Task<Status> check_same_bucket(Operation& operation, Duration creation_time, boo
 Task<Status> prepare_delete(Operation& operation, const ObjectName& name, const Record& found,
                             std::optional<AffectedUpload>& upload, Duration bucket_creation_time, bool allows_credit,
                             bool has_begun_commit) {
-  bool needs_credit = false;
+  Result<bool> can_collect = true;
   if (!has_begun_commit) {
     upload = find_manifest_upload(name, found, kDeletedPartsDelay);
-    if (upload) needs_credit = !co_await PartCollector::announce_delete(operation.store, *upload);
-  } else if (auto later_upload =
-                 co_await PartCollector::announce_current_upload(operation.store, name, kDeletedPartsDelay)) {
-    upload = std::move(later_upload);
+    if (upload) can_collect = co_await PartCollector::announce_delete(operation.store, *upload);
+  } else if (Status status =
+                 co_await PartCollector::announce_current_upload(operation.store, name, kDeletedPartsDelay, upload);
+             !status.ok()) {
+    co_return status;
   }
+  if (!can_collect.ok()) co_return can_collect.status();
   const Status status = co_await check_same_bucket(operation, bucket_creation_time, has_begun_commit);
-  co_return status.ok() && needs_credit&& allows_credit ? absl::AlreadyExistsError("the delete needs a credit")
-                                                        : status;
+  co_return status.ok() && !*can_collect && allows_credit ? absl::AlreadyExistsError("the delete needs a credit")
+                                                          : status;
 }
 
 // Succeeds also if the key does not exist. The bucket is checked after the read, so the version belongs to it.

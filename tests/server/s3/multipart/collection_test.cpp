@@ -4,6 +4,7 @@
 #include "server/s3/cluster_service_fixture.h"
 #include "server/s3/multipart/upload_credit.h"
 #include "server/s3/race_fixture.h"
+#include "storage/store/key_location.h"
 #include "storage/store/usage_counters.h"
 
 namespace tierq::s3 {
@@ -73,6 +74,16 @@ TEST_F(CollectionTest, ReplacedAndOmittedPartsStopCounting) {
   simulator.run_for(kReplacedPartsDelay + 30s);
   EXPECT_EQ(count_keys("p") + count_keys("g"), 1);
   EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, Bytes(kPartSize, 'x'));
+}
+
+// The first step for the omitted part has the same upload and delay.
+TEST_F(CollectionTest, PartsOfAReplacedObjectStopCountingAtOnceAfterAnEarlierStep) {
+  upload_part(2);
+  ASSERT_EQ(get_outcome(completion), "200");
+  simulator.run_for(1s);
+  ASSERT_EQ(get_outcome({"PUT", "/bucket/key", "new"}), "200");
+  simulator.run_for(1s);
+  EXPECT_EQ(sum_part_bytes(), 0);
 }
 
 TEST_F(CollectionTest, RepeatingAPartOfAnOpenUploadDoesNotEvadeTheQuota) {
@@ -215,6 +226,97 @@ TEST_P(CompletionOutageTest, AnObjectCountsOnce) {
   EXPECT_EQ(sum_part_bytes(), kPartSize);
 }
 
+// The tenant has a quota. Each test changes the garbage of the upload.
+class DirtyFlagTest : public CollectionTest {
+ protected:
+  DirtyFlagTest() { store.has_quotas = true; }
+
+  // Requires one flag in the group of the first key that starts with `prefix` and changes during `call`.
+  void expect_flag_before_write(const Call& call, std::string_view prefix) {
+    int write_count = 0;
+    store.on_change = [&](const Bytes& key) {
+      if (!key.starts_with(prefix) || write_count++ > 0) return absl::OkStatus();
+      const auto get_hash = [](const Bytes& hashed_key) {
+        return KeyLocation(make_tenant_key(1, hashed_key), 1).get_hash();
+      };
+      EXPECT_EQ(count_keys("g?"), 1);
+      EXPECT_EQ(get_hash(store.tenants[1].lower_bound("g?")->first), get_hash(key));
+      return absl::OkStatus();
+    };
+    EXPECT_EQ(run_call(call).status / 100, 2);
+    EXPECT_GT(write_count, 0);
+    store.on_change = [](const Bytes& /*key*/) { return absl::OkStatus(); };
+    simulator.run_for(5s);
+    EXPECT_EQ(count_keys("g?"), 0);
+  }
+};
+
+TEST_F(DirtyFlagTest, EachWriteThatMakesGarbageFollowsAFlagInItsGroup) {
+  const std::string id = upload.substr(upload.find('=') + 1);
+  expect_flag_before_write({"PUT", get_part_target(upload, 1), Bytes(kPartSize, 'x')}, "p" + id + "/00001/f");
+  expect_flag_before_write(completion, "o");
+  expect_flag_before_write({"PUT", "/bucket/key"}, "o");
+  upload = simulator.run_task(create_upload("/bucket/key"));
+  ASSERT_EQ(get_outcome({"POST", upload, make_completion_body({{1, upload_part(1)}})}), "200");
+  expect_flag_before_write({"DELETE", "/bucket/key"}, "o");
+  upload = simulator.run_task(create_upload("/bucket/key"));
+  expect_flag_before_write({"DELETE", upload}, "u");
+}
+
+TEST_F(DirtyFlagTest, AWriteWhoseFlagFailsHasNoEffect) {
+  ASSERT_EQ(get_outcome(completion), "200");
+  store.get_fault = [](Step /*step*/, const Bytes& key) {
+    return key.starts_with("g?") ? absl::UnavailableError("a group has no quorum") : absl::OkStatus();
+  };
+  EXPECT_EQ(get_outcome({"PUT", "/bucket/key"}), "ServiceUnavailable");
+  EXPECT_EQ(get_outcome({"DELETE", "/bucket/key"}), "ServiceUnavailable");
+  EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, Bytes(kPartSize, 'x'));
+}
+
+TEST_F(DirtyFlagTest, AFullClusterThatRefusesFlagsDeletes) {
+  store.get_fault = [](Step step, const Bytes& key) {
+    return step == Step::kCommit && key.starts_with('g') ? absl::OutOfRangeError("") : absl::OkStatus();
+  };
+  ASSERT_EQ(get_outcome({"DELETE", upload}), "204");
+  simulator.run_for(kDeletedPartsDelay + 1s);
+  expect_all_collected();
+}
+
+TEST_F(DirtyFlagTest, AnUnfinalizedClusterHasNoFlags) {
+  store.is_finalized = false;
+  ASSERT_EQ(get_outcome({"DELETE", upload}), "204");
+  EXPECT_EQ(count_keys("g"), 0);
+}
+
+TEST_F(DirtyFlagTest, FlagsOfAnAbortAndOfItsDeletionStayUntilALedgerHasAllGroups) {
+  store.has_frozen_groups = true;
+  ASSERT_EQ(get_outcome({"DELETE", upload}), "204");
+  simulator.run_for(5 * kDeletedPartsDelay);
+  EXPECT_EQ(count_keys("p"), 0);
+  EXPECT_EQ(count_keys("g?"), 2);
+  store.has_frozen_groups = false;
+  simulator.run_for(kDeletedPartsDelay);
+  expect_all_collected();
+}
+
+TEST_F(DirtyFlagTest, AnotherGatewayCollectsAReplacedObjectWhoseEntryWasUnavailable) {
+  ASSERT_EQ(get_outcome(completion), "200");
+  const Bytes entry_key = "g" + upload.substr(upload.find('=') + 1);
+  const auto no_fault = std::exchange(store.get_fault, [&](Step /*step*/, const Bytes& key) {
+    return key == entry_key ? absl::UnavailableError("a group has no quorum") : absl::OkStatus();
+  });
+  ASSERT_EQ(get_outcome({"PUT", "/bucket/key"}), "200");
+  restart_gateway(0);
+  simulator.run_for(3min);
+  EXPECT_EQ(count_keys("g?"), 1);
+  EXPECT_EQ(count_keys("g!"), 1);
+  store.get_fault = no_fault;
+  simulator.run_for(2min);
+  EXPECT_EQ(sum_part_bytes(), 0);
+  EXPECT_EQ(count_keys("g?") + count_keys("g!"), 0);
+}
+
+// The tenant's writes get 503 meanwhile, if the parts fill its quota.
 using KnownIssueCollection = CollectionTest;
 
 TEST_F(KnownIssueCollection, PartsOfAReplacedObjectStopCountingWhileTheGroupOfTheirEntryIsUnavailable) {

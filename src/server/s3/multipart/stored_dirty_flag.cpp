@@ -1,0 +1,88 @@
+#include "server/s3/multipart/stored_dirty_flag.h"
+
+#include "base/checksum.h"
+#include "runtime/storage_keys.h"
+#include "server/s3/request/error.h"
+#include "server/s3/s3_limits.h"
+#include "storage/store/dirty_flag.h"
+
+namespace tierq::s3 {
+namespace {
+
+// The nodes offer a pending flag to other gateways after these times, so they exceed those of the writes that it
+// covers.
+constexpr Duration kPendingTimeout = 2 * kStoreTimeout;
+constexpr Duration kPendingTimeoutPerKey = 100ms;
+
+// Exceeds the longest delay between the retries of a collector, each of which writes the flag again.
+constexpr Duration kStalledTimeout = 90s;
+
+constexpr int kStalledKeyCount = 8;
+constexpr Duration kStalledWriteTimeout = 500ms;
+
+Bytes make_flag_key_prefix(DirtyFlagKind kind, UniqueId upload_id) {
+  return fmt::format("{}{}{}/", kCollectionKeyPrefix, static_cast<char>(kind), format_id(upload_id));
+}
+
+// The four bytes that extend data with the CRC-32C `crc` to data with `target_crc`.
+Bytes make_crc32c_suffix(std::uint32_t crc, std::uint32_t target_crc) {
+  constexpr std::uint32_t kPolynomial = 0x82f63b78;
+  std::uint32_t state = ~target_crc;
+  for (int bit = 0; bit < 32; ++bit) state = (state >> 31U) != 0 ? ((state ^ kPolynomial) << 1U) | 1U : state << 1U;
+  state ^= ~crc;
+  Bytes suffix;
+  for (; suffix.size() < sizeof(state); state >>= 8U) suffix.push_back(static_cast<char>(state));
+  return suffix;
+}
+
+Task<Status> put_flag(TenantStore& store, Bytes key, const CollectionState& state, Duration timeout) {
+  const CollectionEntry entry{.timeout = timeout, .details = encode_stored(CollectionState{state.object, state.delay})};
+  return store.put_object(std::move(key), {}, wire::encode(entry));
+}
+
+}  // namespace
+
+std::optional<UniqueId> parse_dirty_flag_key(std::string_view key) {
+  return find_dirty_flag_kind(key) ? parse_id(key.substr(2, key.find('/') - 2)) : std::nullopt;
+}
+
+Task<Status> store_pending_flag(const TenantStore& store, UniqueId upload_id, CollectionState state, Bytes written_key,
+                                DirtyFlagKeys& flag_keys, std::size_t key_count) {
+  if (!store.is_upgrade_finalized() || !store.has_quota()) co_return absl::OkStatus();
+  TenantStore free_store = store.make_check_store();
+  Bytes key = make_flag_key_prefix(DirtyFlagKind::kPending, upload_id) + format_id(free_store.generate_id());
+  // A key's group depends only on its CRC, also after splits.
+  key += make_crc32c_suffix(compute_crc32c(make_tenant_key(store.get_tenant(), key)),
+                            compute_crc32c(make_tenant_key(store.get_tenant(), written_key)));
+  const Duration timeout = kPendingTimeout + (static_cast<std::int64_t>(key_count) * kPendingTimeoutPerKey);
+  const Status status = co_await put_flag(free_store, key, state, timeout);
+  if (status.ok()) flag_keys.insert(std::move(key));
+  // A full cluster may refuse the flag, and needs its deletes all the more.
+  co_return absl::IsOutOfRange(status) ? absl::OkStatus() : convert_busy_to_unavailable(status);
+}
+
+Task<Status> store_stalled_flag(const TenantStore& store, UniqueId upload_id, CollectionState state,
+                                DirtyFlagKeys& flag_keys) {
+  if (!store.is_upgrade_finalized()) co_return absl::OkStatus();
+  TenantStore free_store = store.make_check_store();
+  Status status;
+  for (int index = 0; index < kStalledKeyCount; ++index) {
+    const Bytes key = make_flag_key_prefix(DirtyFlagKind::kStalled, upload_id) + std::to_string(index);
+    free_store.set_options({.deadline = store.get_runtime().now() + kStalledWriteTimeout});
+    status = co_await put_flag(free_store, key, state, kStalledTimeout);
+    // A write that has failed may still apply.
+    flag_keys.insert(key);
+    if (status.ok()) break;
+  }
+  co_return status;
+}
+
+Task<Status> remove_dirty_flags(const TenantStore& store, DirtyFlagKeys& flag_keys) {
+  TenantStore free_store = store.make_check_store();
+  for (; !flag_keys.empty(); flag_keys.erase(flag_keys.begin())) {
+    if (Status status = co_await free_store.delete_object(*flag_keys.begin()); !status.ok()) co_return status;
+  }
+  co_return absl::OkStatus();
+}
+
+}  // namespace tierq::s3

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <set>
+
+#include "server/s3/multipart/stored_collection.h"
+
+// Writes and removes the dirty flags of storage/store/dirty_flag.h. All of these are free of charge, and write nothing
+// before the cluster's upgrade is finalized. spec/dirty_flag.pml models their order.
+namespace tierq::s3 {
+
+using DirtyFlagKeys = std::set<Bytes>;
+
+// Returns no value unless `key` is that of a dirty flag.
+std::optional<UniqueId> parse_dirty_flag_key(std::string_view key);
+
+// Call before a write of `written_key` that may change the upload's garbage. The flag is in the group of that key, so
+// the write depends on no further group, and no ledger has the write without the flag. Adds the flag's key to
+// `flag_keys`, unless the tenant has no quota. `key_count` is the number of keys that the caller will write.
+Task<Status> store_pending_flag(const TenantStore& store, UniqueId upload_id, CollectionState state, Bytes written_key,
+                                DirtyFlagKeys& flag_keys, std::size_t key_count = 1);
+
+// Writes a flag in any available group. An upload has few such keys, which its collectors share.
+Task<Status> store_stalled_flag(const TenantStore& store, UniqueId upload_id, CollectionState state,
+                                DirtyFlagKeys& flag_keys);
+
+// Takes each removed flag out of `flag_keys`.
+Task<Status> remove_dirty_flags(const TenantStore& store, DirtyFlagKeys& flag_keys);
+
+}  // namespace tierq::s3
