@@ -11,9 +11,13 @@ namespace {
 // The scenario's tenants send this many requests per second for each reference disk.
 constexpr double kRequestRatePerDisk = 280;
 
-// Messages are not batched at low rates, so the first cores carry less.
-constexpr double kRequestRatePerCore = 1200;
-constexpr double kOverheadCoreCount = 1.5;
+// A request takes about 0.5 ms of CPU time at high rates, and twice that at low ones, where few messages are batched.
+// The remaining time is for programs that start later (journal/1835-sizing-the-demo.md).
+constexpr double kRequestRatePerCore = 600;
+constexpr double kOverheadCoreCount = 1;
+
+// On still slower disks, the sudden start of the load breaks `reservation` whatever the CPU time.
+constexpr double kMinCoreCount = 1;
 
 // A reference disk at the repair floor rebuilds this much of a lost node in about 18 s.
 constexpr double kColdMegabytesPerDisk = 50;
@@ -28,11 +32,12 @@ std::string make_demo_scenario(double core_count) {
   const int node_count = is_large ? 18 : 12;
   const int disks_per_node = is_large ? 12 : 4;
   const double disk_count = node_count * disks_per_node;
-  const double affordable_rate = (std::max(core_count, 2.0) - kOverheadCoreCount) * kRequestRatePerCore;
+  const double load_core_count = std::max(core_count - kOverheadCoreCount, std::max(core_count, kMinCoreCount) / 2);
+  const double affordable_rate = load_core_count * kRequestRatePerCore;
   const double slowdown = std::max(1.0, disk_count * kRequestRatePerDisk / affordable_rate);
   const double key_count = std::min(is_large ? 20'000.0 : 4000.0, kKeysPerRequestRate * affordable_rate);
   std::string text = fmt::format(
-      R"(# Sized for {cores:g} cores: the disks are {slowdown:.1f} times slower than the reference disk.
+      R"(# Sized for {cores:.1f} available cores: the disks are {slowdown:.1f} times slower than the reference disk.
 name = "demo"
 duration = "30s"
 

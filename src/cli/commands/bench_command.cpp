@@ -7,11 +7,12 @@
 #include "bench/load/load_generator.h"
 #include "bench/run/demo_scenario.h"
 #include "bench/scenario/parser.h"
+#include "bench/scenario/workload.h"
 #include "bench/stream/encrypted_stream.h"
 #include "bench/stream/tcp_stream.h"
-#include "cli/cluster/cpu_affinity.h"
 #include "cli/commands/bench_session.h"
 #include "cli/config/role_config.h"
+#include "cli/testbed/cpu_probe.h"
 #include "cli/testbed/device_server.h"
 #include "cli/testbed/host.h"
 #include "cli/testbed/remote_run.h"
@@ -101,30 +102,40 @@ void add_bench_command(CLI::App& program) {
   });
 }
 
+// All policies run the same scenario, so it is sized only once.
 Result<bool> run_demo(const BenchSettings& settings) {
-  const double core_count = count_usable_cores();
-  const std::string text = bench::make_demo_scenario(core_count);
+  const bench::CpuAvailability cpus = bench::measure_cpu_availability();
+  const std::string text = bench::make_demo_scenario(cpus.get_available_core_count());
   const std::filesystem::path path = settings.output_directory / "demo.toml";
   std::error_code error;
   std::filesystem::create_directories(settings.output_directory, error);
   if (Status status = config::write_private_file(path, text); !status.ok()) return status;
   const Result<scenario::Scenario> scenario = scenario::parse_scenario(text, path.string());
   if (!scenario.ok()) return scenario.status();
-  fmt::print(
-      stderr,
-      "One of {} nodes is lost under load, on real processes, once for each of: {}.\n{} is sized for {:g} cores.\n"
-      "The tenant `capped` sends the large reads at twice its limit, so they wait for seconds.\n\n",
-      scenario->node_count, fmt::join(settings.policies, ", "), path.string(), core_count);
+  fmt::print(stderr,
+             "One of {} nodes is lost under load, on real processes, once for each of: {}.\n"
+             "{:.1f} of {:g} cores are available, so {} has {:.0f} requests/s, on disks with {} per I/O.\n"
+             "The tenant `capped` sends the large reads at twice its limit, so they wait for seconds.\n\n",
+             scenario->node_count, fmt::join(settings.policies, ", "), cpus.get_available_core_count(),
+             cpus.usable_core_count, path.string(), estimate_stripe_rate(*scenario),
+             config::format_duration(scenario->disk_profile.io_time));
   const auto reports = run_policies(*scenario, settings);
   if (!reports.ok()) return reports.status();
-  return reports->front().has_broken_promise();
+  if (!reports->front().has_broken_promise()) return false;
+  fmt::print(
+      stderr,
+      "tierq broke a promise. That can happen if less than one core is available, or if other programs take more CPU "
+      "time during the run. {:.1f} cores were available at the start, and {:.1f} are now.\n",
+      cpus.get_available_core_count(), bench::measure_cpu_availability().get_available_core_count());
+  return true;
 }
 
 void add_demo_command(CLI::App& program) {
-  const auto settings =
-      std::make_shared<BenchSettings>(BenchSettings{.output_directory = "demo-report",
-                                                    .policies = {"tierq", "dmclock", "fifo", "throttle"},
-                                                    .options = {.run = {.settle_timeout = kDemoSettleTimeout}}});
+  // A pinned process could not leave a CPU that another program keeps busy.
+  const auto settings = std::make_shared<BenchSettings>(
+      BenchSettings{.output_directory = "demo-report",
+                    .policies = {"tierq", "dmclock", "fifo", "throttle"},
+                    .options = {.run = {.settle_timeout = kDemoSettleTimeout}, .pin_cpus = false}});
   CLI::App& command = *program.add_subcommand("demo", "Lose a node under load, with tierq and with each baseline");
   command.add_option("--out", settings->output_directory, "Directory for the reports")
       ->type_name("DIR")

@@ -116,7 +116,7 @@ TEST(RealRun, SlowNetworkDelaysRequestsUntilItIsUndone) {
 
 TEST(DemoScenario, AsksForMoreRequestsOnMoreCores) {
   double previous_rate = 0;
-  for (const double core_count : {2, 8, 16, 64}) {
+  for (const double core_count : {1, 2, 8, 16, 64}) {
     const auto scenario = scenario::parse_scenario(make_demo_scenario(core_count), "demo.toml");
     ASSERT_TRUE(scenario.ok()) << scenario.status();
     EXPECT_GT(estimate_stripe_rate(*scenario), previous_rate);
@@ -124,8 +124,19 @@ TEST(DemoScenario, AsksForMoreRequestsOnMoreCores) {
   }
 }
 
+TEST(DemoScenario, KeepsTheDisksEquallyBusyOnAnyNumberOfCores) {
+  const auto compute_load = [](double core_count) {
+    const scenario::Scenario scenario = scenario::parse_scenario(make_demo_scenario(core_count), "demo.toml").value();
+    return estimate_stripe_rate(scenario) * to_seconds(scenario.disk_profile.io_time) /
+           (scenario.node_count * scenario.disks_per_node);
+  };
+  // The rate of the tenant "capped" is fixed, and is 2% of the smallest load.
+  for (const double core_count : {0.1, 1.5, 2.0, 8.0, 16.0, 32.0})
+    EXPECT_NEAR(compute_load(core_count) / compute_load(64), 1, 0.03) << core_count << " cores";
+}
+
 TEST(DemoScenario, HasNoMoreKeysThanFiveSecondsOfRequests) {
-  for (const double core_count : {2, 3, 4, 8, 16, 64}) {
+  for (const double core_count : {0, 1, 2, 3, 4, 8, 16, 64}) {
     const auto scenario = scenario::parse_scenario(make_demo_scenario(core_count), "demo.toml");
     ASSERT_TRUE(scenario.ok()) << scenario.status();
     double key_count = 0;
