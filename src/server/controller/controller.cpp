@@ -20,6 +20,11 @@
 namespace tierq {
 namespace {
 
+// The client repeats the request until the map shows whether those nodes are down.
+Status make_silent_nodes_error(std::uint32_t silent_node_count) {
+  return absl::UnavailableError(fmt::format("{} of the nodes that are up sent no heartbeat", silent_node_count));
+}
+
 constexpr std::size_t kTenantPageSize = 4096;
 
 constexpr Duration kForwardingTimeout = 1s;
@@ -396,24 +401,29 @@ class ControllerProcess final : public Controller {
           {list_lost_groups(get_leader().get_maps().get_map(), get_leader().get_maps().get_reports())});
     });
     register_leader_handler<control::AbandonGroups>(admin, queue_change);
-    register_leader_handler<control::SetMaintenance>(admin, queue_change);
+    register_leader_handler<control::SetMaintenance>(
+        admin, [this, queue_change](const auto& request, const auto& responder) {
+          if (!request.max_downtime) return queue_change(request, responder);
+          get_leader().get_confirmer().add_request([=](std::uint32_t silent_node_count) {
+            silent_node_count > 0 ? responder.send_error(make_silent_nodes_error(silent_node_count))
+                                  : queue_change(request, responder);
+          });
+        });
     register_leader_handler<control::PauseRebalance>(admin, queue_change);
     register_leader_handler<control::ChangeRepairSettings>(admin, queue_change);
   }
 
   void register_rollout_handlers() {
-    register_leader_handler<control::CheckStop>(rpc::Access::kAdmin, [this](const auto& request,
-                                                                            const auto& responder) {
-      get_leader().get_confirmer().add_request([this, request, responder](std::uint32_t silent_node_count) {
-        Result<StopVerdict> verdict =
-            check_stop(get_map(), get_leader().get_maps().get_reports(), state_.get_maintenance(), request.nodes);
-        // The client repeats the request until the map shows whether those nodes are down.
-        if (verdict.ok() && verdict->obstacle.empty() && silent_node_count > 0)
-          verdict =
-              absl::UnavailableError(fmt::format("{} of the nodes that are up sent no heartbeat", silent_node_count));
-        responder.send_result(verdict);
-      });
-    });
+    register_leader_handler<control::CheckStop>(
+        rpc::Access::kAdmin, [this](const auto& request, const auto& responder) {
+          get_leader().get_confirmer().add_request([this, request, responder](std::uint32_t silent_node_count) {
+            Result<StopVerdict> verdict =
+                check_stop(get_map(), get_leader().get_maps().get_reports(), state_.get_maintenance(), request.nodes);
+            if (verdict.ok() && verdict->obstacle.empty() && silent_node_count > 0)
+              verdict = make_silent_nodes_error(silent_node_count);
+            responder.send_result(verdict);
+          });
+        });
     register_leader_handler<control::ReportRollout>(rpc::Access::kAdmin, [this](auto request, const auto& responder) {
       get_leader().get_activity().store_rollout(std::move(request.progress));
       responder.send_reply({});

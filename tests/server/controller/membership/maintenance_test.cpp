@@ -50,6 +50,14 @@ TEST_F(MaintenanceTest, RefusesAThirdAbsentMemberOfAGroup) {
   EXPECT_TRUE(set_maintenance(3, 1h).ok());
 }
 
+TEST_F(MaintenanceTest, RefusesANodeBesideTwoThatHaveJustStopped) {
+  kill_node(nodes_[1]);
+  kill_node(nodes_[2]);
+  simulator_.run_for(40ms);
+  ASSERT_TRUE(get_map().nodes[1].up);
+  EXPECT_THAT(get_message(set_maintenance(3, 1h)), testing::HasSubstr("node 3 must not stop"));
+}
+
 TEST(ControlStateTest, ReadsEntriesAndSnapshotsOfTheFirstRelease) {
   struct ReleasedEntry {
     std::optional<MapDelta> map;
