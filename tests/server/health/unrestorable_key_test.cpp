@@ -106,6 +106,16 @@ TEST_F(LostObjectTest, ManyLostObjectsStopNeitherTheRepairOfOtherKeysNorADrain) 
   drain_node(8);
 }
 
+TEST_F(LostObjectTest, SlotCountOfADrainedNodeStaysZero) {
+  start_with_lost_objects(200);
+  start_drain(8);
+  ASSERT_TRUE(wait_until_drained(8));
+  for (int poll = 0; poll < 300; ++poll) {
+    run_for(20ms);
+    ASSERT_EQ(count_slots(8), 0) << "poll " << poll;
+  }
+}
+
 TEST_F(LostObjectTest, DrainsMembersWithAndWithoutAShardOfALostObject) {
   start_with_lost_objects(1);
   drain_node(8);
@@ -170,6 +180,12 @@ TEST_F(LostObjectTest, DrainEndsIfTheLostObjectsAreOlderThanAnExpansion) {
   ASSERT_GT(fetch_status().groups_by_missing_count[4], 0);
   for (NodeId node = 10; node < 14; ++node) expect_ok(change_node(node, NodeAction::kDrain));
   for (NodeId node = 10; node < 14; ++node) ASSERT_TRUE(wait_until_drained(node));
+
+  // The members examine the lost objects again every second or two.
+  for (int poll = 0; poll < 40; ++poll) {
+    run_for(50ms);
+    ASSERT_EQ(count_slots(10), 0) << "poll " << poll;
+  }
 }
 
 // The drained slots move to the emptied nodes, which are migration sources of slots that never become complete.

@@ -43,6 +43,15 @@ MembershipPtr make_half(const Membership& parent, GroupId group) {
   return half;
 }
 
+// `missing_version` is the version of `key` whose shard the disk lacks, if any.
+void track_lost_key(Membership& membership, const Bytes& key, std::optional<Version> missing_version) {
+  const auto entry = membership.lost_versions.find(key);
+  const bool was_lost = entry != membership.lost_versions.end();
+  if (missing_version == (was_lost ? std::optional(entry->second) : std::nullopt)) return;
+  if (was_lost) membership.lost_versions.erase(entry);
+  membership.lost_key_substitutes.reset();
+}
+
 }  // namespace
 
 MembershipTable::MembershipTable(NodeId self, MapClient& maps, RecordStore& records, DiskArray& disks,
@@ -295,18 +304,25 @@ void MembershipTable::describe_membership(const Membership& membership, NodeRepo
   if (!membership.is_synced()) report.unsynced_groups.push_back(group);
   if (membership.state == MemberState::kRestarted) report.restarted_groups.push_back(group);
   if (!membership.new_keys.empty() || membership.has_other_new_keys) report.lagging_groups.push_back(group);
-  if (!membership.has_checked_records()) report.unlisted_groups.push_back(group);
+  const std::optional<PostponedKeys>& last = membership.last_postponed;
+  const bool is_last_pass_current = last && last->shortage.epoch >= get_change_epoch(membership);
+  const bool keeps_last_result = is_last_pass_current && membership.lost_key_substitutes &&
+                                 membership.has_current_records() && !membership.inventory_cursor;
+  if (!membership.has_checked_records() && !keeps_last_result) report.unlisted_groups.push_back(group);
   if (membership.missing.empty() && !membership.postponed && !membership.last_postponed)
     report.unchecked_groups.push_back(group);
   (membership.has_live_source ? report.rebalance_backlog_bytes : report.repair_backlog_bytes) +=
       membership.is_temporary ? 0 : membership.get_backlog_bytes();
 
-  const bool has_only_lost_keys =
-      membership.is_repair_idle() && membership.postponed && !membership.postponed->shortage.may_have_copies;
-  for (const NodeId node : membership.substitute_nodes) {
+  const bool has_only_lost_keys = keeps_last_result || (membership.is_repair_idle() && membership.postponed &&
+                                                        !membership.postponed->shortage.may_have_copies);
+  absl::btree_set<NodeId> substitute_nodes = membership.substitute_nodes;
+  if (keeps_last_result)
+    substitute_nodes.insert(membership.lost_key_substitutes->begin(), membership.lost_key_substitutes->end());
+  for (const NodeId node : substitute_nodes) {
     if (!has_only_lost_keys || !membership.unneeded_nodes.contains(node)) report.substitute_nodes.push_back(node);
   }
-  if (const auto& last = membership.last_postponed; last && last->shortage.epoch >= get_change_epoch(membership)) {
+  if (is_last_pass_current) {
     report.stalled_groups.push_back(
         {group, last->shortage.max_missing_count, has_only_lost_keys && !last->shortage.may_have_copies});
   } else if (membership.is_synced() && !membership.needs_inventory && !membership.missing.empty() &&
@@ -341,6 +357,7 @@ void MembershipTable::check_record(Membership& membership, const Bytes& key, con
     handlers_.on_shard_pending(membership, key);
   }
 
+  track_lost_key(membership, key, stripes.empty() ? std::nullopt : std::optional(record.version));
   const auto entry = membership.missing.find(key);
   const bool was_listed = entry != membership.missing.end();
   if (was_listed) {
@@ -392,7 +409,14 @@ void MembershipTable::check_record(Membership& membership, const Bytes& key, con
   handlers_.on_shard_missing();
 }
 
-void MembershipTable::postpone_key(Membership& membership, const Bytes& key, const Shortage& shortage) const {
+void MembershipTable::postpone_key(Membership& membership, const Bytes& key, Version version,
+                                   const Shortage& shortage) const {
+  if (shortage.may_have_copies) {
+    membership.lost_versions.erase(key);
+    membership.lost_key_substitutes.reset();
+  } else if (membership.lost_versions.size() < Membership::kMaxMissingCount) {
+    membership.lost_versions[key] = version;
+  }
   if (!membership.postponed) {
     const TimePoint now = maps_.get_client().get_runtime().now();
     membership.postponed = {.shortage = shortage, .start_time = membership.relisting_time.value_or(now)};

@@ -133,6 +133,13 @@ struct Membership {
   absl::btree_set<Bytes> new_keys;
   bool has_other_new_keys = false;  // Beyond that bound, or postponed.
 
+  // The versions of up to `kMaxMissingCount` keys that repair has found lost: no disk that is up has their shard.
+  absl::btree_map<Bytes, Version> lost_versions;
+
+  // The `substitute_nodes` of the last pass, if it ended with only lost keys. That result stays valid while the next
+  // pass examines the same keys, and is reset by any other finding (journal/1836-drain-beside-lost-objects.md).
+  std::optional<absl::btree_set<NodeId>> lost_key_substitutes;
+
   // Draining nodes and substitutes that have answered for every postponed key that they lack its shard.
   absl::btree_set<NodeId> unneeded_nodes;
 
@@ -182,10 +189,12 @@ struct Membership {
     has_unread_record = false;
   }
 
-  // Whether every record has been compared with the catalog, so that `substitute_nodes` is exhaustive.
-  [[nodiscard]] bool has_checked_records() const {
-    return is_synced() && !needs_merge && requested_merge_count == 0 && !needs_inventory && !has_unread_record;
+  [[nodiscard]] bool has_current_records() const {
+    return is_synced() && !needs_merge && requested_merge_count == 0 && !has_unread_record;
   }
+
+  // Whether every record has been compared with the catalog, so that `substitute_nodes` is exhaustive.
+  [[nodiscard]] bool has_checked_records() const { return has_current_records() && !needs_inventory; }
 
   // Whether any shard that the member lacks is postponed.
   [[nodiscard]] bool is_repair_idle() const { return has_checked_records() && !inventory_cursor && missing.empty(); }
@@ -270,8 +279,8 @@ class MembershipTable {
   // shard is absent.
   bool recheck_record(Membership& membership, const Bytes& key, const Record& record);
 
-  // Takes `key`, which must be listed, off the missing list until the next inventory.
-  void postpone_key(Membership& membership, const Bytes& key, const Shortage& shortage) const;
+  // Takes `key`, which must be listed, off the missing list until the next inventory. `version` is that of its record.
+  void postpone_key(Membership& membership, const Bytes& key, Version version, const Shortage& shortage) const;
 
   // Whether the map assigns shard `id` to the node's disk `disk_index`.
   [[nodiscard]] bool is_assigned_disk(std::uint8_t disk_index, const ShardId& id) const;

@@ -286,11 +286,12 @@ Task<> Repairer::finish_key(Membership& membership, std::list<KeyRepair>::iterat
   if (!membership.missing.contains(key)) co_return;
   if (shortage &&
       node_.records.get_latest_version(membership.membership_interval, key).value_or(Version{}) == version) {
-    node_.memberships.postpone_key(membership, key, *shortage);
+    node_.memberships.postpone_key(membership, key, version, *shortage);
     membership.examination_duration += node_.runtime.now() - start_time;
     co_return;
   }
   membership.has_repair_failed = true;
+  membership.lost_key_substitutes.reset();
   if (membership.new_keys.contains(key)) {
     membership.failed_new_key = key;
     membership.new_key_retry_time = node_.runtime.now() + kRetryDelay;
@@ -298,7 +299,7 @@ Task<> Repairer::finish_key(Membership& membership, std::list<KeyRepair>::iterat
   // Keys that fail for any other reason must not keep the unlisted ones waiting either.
   if (membership.inventory_cursor && !membership.needs_refill()) {
     node_.memberships.postpone_key(
-        membership, key,
+        membership, key, version,
         {.epoch = node_.maps.get_map().epoch, .max_missing_count = kGroupSize, .may_have_copies = true});
     membership.postponed->has_failed_keys = true;
   }

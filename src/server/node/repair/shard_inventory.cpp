@@ -73,6 +73,8 @@ void ShardInventory::check_postponed_keys(Membership& membership) {
   if (!membership.postponed) {
     if (!membership.is_complete()) return;
     membership.last_postponed.reset();
+    membership.lost_versions.clear();
+    membership.lost_key_substitutes.reset();
     membership.relisting_time.reset();
     membership.examination_duration = {};
     membership.failed_pass_count = 0;
@@ -95,12 +97,14 @@ void ShardInventory::check_postponed_keys(Membership& membership) {
   keys.retry_time = std::min(keys.retry_time, now + kMaxPostponement);
   if (!membership.is_repair_idle() || !membership.has_merged()) return;
   if (!std::exchange(keys.is_examined, true)) {
-    // A drain ends in a moment at which no group lists its keys again. With equal periods, there might be none.
+    // Beyond the bound of `lost_versions`, a drain ends only in a moment at which no group lists its keys again. With
+    // equal periods, there might be none.
     const Duration jitter = node_.runtime.get_random().draw_duration(Duration::zero(), kRetryInterval);
     keys.retry_time = std::min(keys.retry_time, now + compute_pause(membership, now) + jitter);
     membership.failed_pass_count = keys.has_failed_keys ? membership.failed_pass_count + 1 : 0;
   }
   membership.last_postponed = keys;
+  if (!keys.shortage.may_have_copies) membership.lost_key_substitutes = membership.substitute_nodes;
 
   // A drained node is stopped before its removal, so its last answers keep counting.
   const std::vector<NodeInfo>& nodes = node_.maps.get_map().nodes;
