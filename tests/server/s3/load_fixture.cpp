@@ -50,9 +50,7 @@ void LoadTest::start_cluster() {
   for (std::size_t gateway = 0; gateway < config_.gateway_count; ++gateway) {
     services_.emplace_back(cluster_->get_gateway_process(gateway), cluster_->get_gateway(gateway).get_objects(),
                            [this](std::string_view access_key) {
-                             return &std::ranges::find(clients_, access_key, [](const Client& client) {
-                                       return std::string_view(client.tenant.access_key);
-                                     })->tenant;
+                             return &std::ranges::find(clients_, access_key, &Client::access_key)->tenant;
                            });
   }
 }
@@ -70,6 +68,20 @@ std::vector<LoadTest::Client*> LoadTest::add_clients(std::size_t count) {
   return clients;
 }
 
+LoadTest::Client& LoadTest::add_class_client(const Client& owner, const ClassChange& change) {
+  const auto change_tenant = [&](TenantChange tenant_change) {
+    tenant_change.name = owner.tenant.name;
+    return cluster_->get_simulator().run_task(cluster_->get_admin().change_tenants({tenant_change})).value().front();
+  };
+  change_tenant({.action = TenantAction::kSetClass, .traffic_class = change});
+  const Tenant tenant = change_tenant({.action = TenantAction::kAddKey,
+                                       .key_scope = KeyScope{.class_name = change.name},
+                                       .key_nonce = clients_.size()});
+  run_for(2s);
+  const AddedKey& key = tenant.added_keys.back();
+  return clients_.emplace_back(Client{.tenant = tenant, .access_key = key.access_key, .secret_key = key.secret_key});
+}
+
 void LoadTest::set_policy(const std::vector<Client*>& clients, const TenantPolicy& policy) {
   std::vector<TenantChange> changes;
   changes.reserve(clients.size());
@@ -81,8 +93,8 @@ void LoadTest::set_policy(const std::vector<Client*>& clients, const TenantPolic
 }
 
 Task<Reply> LoadTest::send_call(const Client& client, Call call, std::size_t gateway) {
-  call.access_key = client.tenant.access_key;
-  return call_service(services_.at(gateway), cluster_->get_gateway_process(gateway), client.tenant.secret_key,
+  call.access_key = client.access_key;
+  return call_service(services_.at(gateway), cluster_->get_gateway_process(gateway), client.secret_key,
                       std::move(call));
 }
 
@@ -131,8 +143,8 @@ Task<> LoadTest::trace_call(const Client& client, Call call, std::vector<Transmi
   const DigestFactory digests;
   const auto wall_time = cluster_->get_gateway_process(0).get_wall_time().time_since_epoch();
   call.fields.insert({{"host", "127.0.0.1"}, {"x-amz-content-sha256", "UNSIGNED-PAYLOAD"}});
-  sign_request(digests, {client.tenant.access_key, client.tenant.secret_key}, absl::FromUnixNanos(wall_time.count()),
-               call.method, call.target, call.fields);
+  sign_request(digests, {client.access_key, client.secret_key}, absl::FromUnixNanos(wall_time.count()), call.method,
+               call.target, call.fields);
   TracingExchange exchange(cluster_->get_simulator(), call, transmissions);
   co_await services_.front().handle_exchange(exchange);
 }

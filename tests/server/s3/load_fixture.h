@@ -31,6 +31,8 @@ class LoadTest : public testing::TestWithParam<int> {
   struct Client {
     Tenant tenant;
     std::deque<Attempt> attempts;
+    std::string access_key = tenant.access_key;
+    std::string secret_key = tenant.secret_key;
   };
 
   LoadTest();
@@ -41,6 +43,10 @@ class LoadTest : public testing::TestWithParam<int> {
   // Adds tenants without a reservation or a limit, each with the bucket "bucket".
   std::vector<Client*> add_clients(std::size_t count);
   Client& add_client() { return *add_clients(1).front(); }
+
+  // Adds a traffic class to the tenant of `owner`, and returns a client with a key of that class.
+  Client& add_class_client(const Client& owner, const ClassChange& change);
+
   void set_policy(const std::vector<Client*>& clients, const TenantPolicy& policy);
 
   Reply run_call(const Client& client, Call call);

@@ -1,4 +1,6 @@
 // What catching up costs, in entries read from storage, after an outage that is longer than the hints.
+#include <gtest/gtest-spi.h>
+
 #include "server/node/cluster_fixture.h"
 
 namespace tierq {
@@ -51,12 +53,17 @@ class ChangeReplayTest : public ClusterFixture {
     return max_count;
   }
 
-  // A scan by any member would read each of the further records at every source.
-  void expect_reads_independent_of_size(absl::FunctionRef<std::uint64_t()> run_outage) {
+  // How many more reads `run_outage` yields after `kStoredCount` further records have been stored.
+  std::int64_t count_added_reads(absl::FunctionRef<std::uint64_t()> run_outage) {
     const std::uint64_t small_count = run_outage();
     put_objects(kStoredCount);
     drain_queues();
-    EXPECT_LT(run_outage(), small_count + (kStoredCount / 2));
+    return static_cast<std::int64_t>(run_outage() - small_count);
+  }
+
+  // A scan by any member would read each of the further records at every source.
+  void expect_reads_independent_of_size(absl::FunctionRef<std::uint64_t()> run_outage) {
+    EXPECT_LT(count_added_reads(run_outage), kStoredCount / 2);
   }
 
   void drain_queues() { run_for(4 * config_.node.sweep_interval); }
@@ -97,6 +104,24 @@ TEST_F(ChangeReplayTest, DigestsFindWhatTheLogsLack) {
   restart_node(get_member(0), RestartDisk::kStale);
   expect_whole();
   read_all_keys();
+}
+
+using KnownIssueChangeReplay = ChangeReplayTest;
+
+// The change logs are in memory.
+TEST_F(KnownIssueChangeReplay, NoMemberScansAfterTheOthersHaveRestarted) {
+  const std::int64_t added_count = count_added_reads([&] {
+    kill_node(get_member(0));
+    put_objects(kMissedCount);
+    for (std::size_t slot = 1; slot < kGroupSize; ++slot) {
+      restart_node(get_member(slot));
+      expect_ok(cluster_->wait_until_serving());
+    }
+    drain_queues();
+    return count_max_reads(1, [&] { restart_node(get_member(0)); });
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(added_count, kStoredCount / 2), "added_count");
+  EXPECT_LT(added_count, 4 * kStoredCount);
 }
 
 }  // namespace

@@ -333,5 +333,30 @@ TEST_F(KnownIssueConditionalWrite, AWriteLearnsItsOutcomeAfterManyLaterOnes) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unknown_count, 0), "unknown_count");
 }
 
+TEST_F(KnownIssueConditionalWrite, ADistantWriterSucceedsWhileSlotsMove) {
+  config_.node_count = 12;
+  config_.node.disk_count = 1;
+  config_.controller.groups_per_disk = 1;
+  start_cluster();
+  cluster_->get_gateway_process(0).set_link_fault({.round_trip = 150ms});
+  const auto move_slots = [&]() -> Task<> {
+    for (NodeId node = 0;; node = (node + 1) % config_.node_count) {
+      expect_ok(co_await cluster_->get_admin().change_node(node, NodeAction::kDrain));
+      co_await sleep_for(cluster_->get_simulator().get_supervisor(), 1s);
+      expect_ok(co_await cluster_->get_admin().change_node(node, NodeAction::kUndrain));
+    }
+  };
+  TaskScope scope;
+  scope.spawn(move_slots());
+  Status status;
+  for (int index = 0; index < 10 && status.ok(); ++index) {
+    run_for(700ms);
+    expect_ok(run_task(write_value("a", std::nullopt)));
+    status = run_task(write_value("b", read_version()));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()) << status, "status");
+  EXPECT_FALSE(absl::IsAlreadyExists(status));
+}
+
 }  // namespace
 }  // namespace tierq

@@ -156,5 +156,34 @@ TEST_P(KnownIssueGatewayResource, ListingsOfFullPagesGetTheReservation) {
   EXPECT_GT(served_count, 80);
 }
 
+// As `SlowUploadsLeaveBufferMemoryToAReservedTenant`, with two classes of one tenant.
+TEST_P(KnownIssueGatewayResource, SlowUploadsLeaveBufferMemoryToAnotherClass) {
+  config_.gateway.buffer_memory = 48 * kMiB;
+  start_cluster();
+  Client& owner = add_client();
+  put_object(owner, "/bucket/key", kStripeSize);
+  set_policy({&owner}, {.tier = Tier::kGold, .reservation = 400});
+  Client& batch = add_class_client(owner, {.name = "batch"});
+  Client& reader = add_class_client(owner, {.name = "interactive", .reservation = ClassRate{200}});
+  const auto count_served_reads = [&] {
+    reader.attempts.clear();
+    for (int index = 0; index < 10; ++index) {
+      start_call(reader, {"GET", "/bucket/key"});
+      run_for(500ms);
+    }
+    return count_outcomes(reader, "200");
+  };
+  ASSERT_EQ(count_served_reads(), 10);
+  for (int key = 0; key < 84; ++key) {
+    start_call(batch, {.method = "PUT",
+                       .target = fmt::format("/bucket/{}", key),
+                       .body = Bytes(kStripeSize, 'x'),
+                       .last_byte_delay = 18s});
+  }
+  run_for(1s);
+  const std::ptrdiff_t served_count = count_served_reads();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(served_count, 10), "served_count");
+}
+
 }  // namespace
 }  // namespace tierq::s3
