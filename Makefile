@@ -6,7 +6,7 @@ CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout 
 TEST_TIMEOUT := 600
 test-sanitize: TEST_TIMEOUT := 1800
 
-.PHONY: all demo package test test-fast test-current-clients test-known-issues test-rates test-sanitize test-upgrade check-models lint configure clean
+.PHONY: all build-sanitize demo package test test-fast test-current-clients test-known-issues test-rates test-sanitize test-upgrade check-models lint configure clean
 
 # Ninja does the parallel work, and two instances must not share a build directory.
 .NOTPARALLEL:
@@ -43,6 +43,7 @@ test-current-clients: all
 # The slow expected failures, and the tests on real processes that need root. CI does not run them.
 test-known-issues: all
 	scripts/install-dependencies.sh known-issues
+	ninja -C build -j $(JOBS) bin/qos_campaign
 	/usr/bin/python3 -B -m unittest discover --verbose --start-directory tests/independent/known_issues
 
 # Judges every promise on real processes with saturated disks, and fails if one is broken or not exercised. It needs an
@@ -65,11 +66,13 @@ build/$(PREVIOUS_COMMIT)/build/bin/tierq:
 
 # The tests under AddressSanitizer and UndefinedBehaviorSanitizer. The two campaigns stand in for the long simulations of
 # the shipped scenarios, which would take a third of the time.
-test-sanitize:
+test-sanitize: build-sanitize
+	UBSAN_OPTIONS=print_stacktrace=1 $(CTEST) --test-dir build-sanitize --label-exclude '^(scale|qos_scenario)$$'
+
+build-sanitize:
 	scripts/install-dependencies.sh build test
 	cmake --preset sanitize --log-level=WARNING
 	ninja -C build-sanitize -j $(JOBS)
-	UBSAN_OPTIONS=print_stacktrace=1 $(CTEST) --test-dir build-sanitize --label-exclude '^(scale|qos_scenario)$$'
 
 check-models:
 	scripts/install-dependencies.sh test

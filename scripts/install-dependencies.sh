@@ -77,6 +77,8 @@ lint_packages=(
   clang-format-19
   clang-tidy-19
   flake8
+  libclang-19-dev
+  llvm-19-dev
   mypy
   python3-markdown-it
   shellcheck

@@ -16,7 +16,12 @@ find_files -name '*.sh' -o -path ./.ci/run -o -path './packaging/debian/*' | xar
 find_files -name '*.py' | xargs -0 flake8 || status=1
 find_files -name '*.py' ! -path './tests/*' | xargs -0 mypy --strict --cache-dir build/mypy || status=1
 find_files -name '*.md' | xargs -0 scripts/check-links.py || status=1
-run-clang-tidy-19 -quiet -p build -j "$job_count" >build/clang-tidy.log 2>&1 || {
+
+plugin=$PWD/build/skip_system_headers.so
+clang++-19 -std=c++20 -Wall -Wextra -Werror -shared -fPIC -isystem "$(llvm-config-19 --includedir)" \
+  scripts/skip_system_headers.cpp -o "$plugin"
+run-clang-tidy-19 -quiet -p build -j "$job_count" -load "$plugin" -checks=tierq-skip-system-headers \
+  >build/clang-tidy.log 2>&1 || {
   grep -Ev '^(\[ *[0-9]+/[0-9]+\]|[0-9]+ warnings? generated|$)' build/clang-tidy.log >&2
   status=1
 }
