@@ -14,10 +14,15 @@ endif()
 # these objects to the libraries' members.
 set(parser_patterns base/config/units base/config/toml_reader bench/scenario/* cli/config/policy_values
     cli/config/tenant_file control/client/tenant_change control/placement/map_delta net/http/text net/rpc/server
-    runtime/real/address runtime/real/tcp_connection runtime/real/tls_stream server/controller/control_state
-    net/rpc/frame server/gateway/native_* server/s3/*)
-list(TRANSFORM parser_patterns REPLACE ".+" "${PROJECT_SOURCE_DIR}/src/\\0.cpp")
-file(GLOB parser_sources CONFIGURE_DEPENDS ${parser_patterns})
+    runtime/tcp/address runtime/tcp/tcp_connection runtime/tls/tls_stream server/controller/log/control_state
+    net/rpc/frame server/gateway/native/* server/s3/* server/s3/*/*)
+foreach(pattern IN LISTS parser_patterns)
+  file(GLOB matches CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/${pattern}.cpp)
+  if(NOT matches)
+    message(FATAL_ERROR "parser_patterns: no source matches src/${pattern}.cpp")
+  endif()
+  list(APPEND parser_sources ${matches})
+endforeach()
 find_package(tomlplusplus REQUIRED)
 add_executable(fuzzer ${parser_sources} ../server/s3/service_fixture.cpp ../server/s3/memory_object_service.cpp)
 target_compile_options(fuzz_targets PUBLIC -fsanitize=fuzzer-no-link)
