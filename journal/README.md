@@ -655,6 +655,9 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1720](1720-three-holes-in-the-lease-and-the-secrets.md) Frozen members, replaced processes and chosen secrets (not in the tree)
 - [1781](1781-tags-expiry-and-browsers.md) Tags, expiry and browsers
 - [1830](1830-classes-and-large-objects.md) Classes and large objects
+- [1835](1835-sizing-the-demo.md) Sizing the demo to the available CPU time
+- [1836](1836-drain-beside-lost-objects.md) A drain beside lost objects flapped, and could wait for ever
+- [1837](1837-ci-time-again.md) The time that CI takes, again
 - [1840](1840-the-manual.md) The layout of the manual
 - [1800](1800-the-floors-debt-on-slow-disks.md) The floor's debt on disks that are slow by design
 - [1801](1801-losing-a-machine-again.md) Losing a machine at peak, on separate machines

@@ -24,13 +24,16 @@ class ScarceCpuTest(KnownIssueTest):
             process = self.enterContext(subprocess.Popen([*prefix, sys.executable, "-c", "while True: pass"]))
             self.addCleanup(process.kill)
 
-    def assert_reservations_hold(self, prefix, scenario_path):
+    def check_scenario(self, prefix, scenario_path):
         result = run_program(*prefix, PROGRAM, "bench", scenario_path, "--settle-timeout", "5s",
                              "--out", self.directory, check=False)
         require_condition(result.returncode in (0, 1), result.stderr)
-        promises = json.loads((self.directory / "report.json").read_text())["promises"]
-        require_condition(promises["reservation"]["status"] != "not_exercised", promises["reservation"]["message"])
-        self.assertEqual(promises["reservation"]["status"], "held", promises["reservation"]["message"])
+        self.assert_reservations_held(self.directory / "report.json")
+
+    def assert_reservations_held(self, report_path):
+        verdict = json.loads(report_path.read_text())["promises"]["reservation"]
+        require_condition(verdict["status"] != "not_exercised", verdict["message"])
+        self.assertEqual(verdict["status"], "held", verdict["message"])
 
     @expect_failure
     def test_reservations_hold_with_19_nodes_per_core(self):
@@ -41,13 +44,24 @@ class ScarceCpuTest(KnownIssueTest):
             text = text.replace(f"{key} = {value}\n", f"{key} = {value // 4}\n")
         path = self.directory / "node-loss-150.toml"
         path.write_text(text.replace("gateways = 5", "gateways = 2"))
-        self.assert_reservations_hold(self.make_affinity_prefix(8), path)
+        self.check_scenario(self.make_affinity_prefix(8), path)
 
     @expect_failure
     def test_reservations_hold_on_devices_beside_busy_programs(self):
         prefix = self.make_affinity_prefix(2)
         self.start_spinning_processes(prefix, 8)
-        self.assert_reservations_hold(prefix, SHIPPED_DIRECTORY / "devices.toml")
+        self.check_scenario(prefix, SHIPPED_DIRECTORY / "devices.toml")
+
+    @expect_failure
+    def test_the_demo_keeps_its_reservations_beside_programs_that_start_later(self):
+        prefix = self.make_affinity_prefix(2)
+        demo = self.enterContext(subprocess.Popen([*prefix, PROGRAM, "demo", "--out", self.directory],
+                                                  stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True))
+        self.addCleanup(demo.terminate)
+        require_condition(any(" of 30 s" in line for line in demo.stdout), "the load has not started")
+        self.start_spinning_processes(prefix, 32)
+        require_condition(any(line.startswith("Report:") for line in demo.stdout), "the run of tierq has no report")
+        self.assert_reservations_held(self.directory / "tierq/report.json")
 
 
 if __name__ == "__main__":

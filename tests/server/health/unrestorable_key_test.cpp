@@ -82,6 +82,16 @@ class LostObjectTest : public HealthFixture {
     return run_task(cluster_->get_admin().list_nodes()).value()[node].slot_count;
   }
 
+  // Polls for `duration`.
+  std::uint32_t find_max_slot_count(NodeId node, Duration duration) {
+    std::uint32_t max_count = 0;
+    for (; duration > 0s; duration -= 20ms) {
+      run_for(20ms);
+      max_count = std::max(max_count, count_slots(node));
+    }
+    return max_count;
+  }
+
   void start_drain(NodeId node) {
     expect_ok(cluster_->add_node().status());
     ASSERT_TRUE(wait_until([&] { return fetch_map().nodes.size() == cluster_->get_node_count(); }));
@@ -110,10 +120,7 @@ TEST_F(LostObjectTest, SlotCountOfADrainedNodeStaysZero) {
   start_with_lost_objects(200);
   start_drain(8);
   ASSERT_TRUE(wait_until_drained(8));
-  for (int poll = 0; poll < 300; ++poll) {
-    run_for(20ms);
-    ASSERT_EQ(count_slots(8), 0) << "poll " << poll;
-  }
+  EXPECT_EQ(find_max_slot_count(8, 6s), 0);
 }
 
 TEST_F(LostObjectTest, DrainsMembersWithAndWithoutAShardOfALostObject) {
@@ -182,10 +189,7 @@ TEST_F(LostObjectTest, DrainEndsIfTheLostObjectsAreOlderThanAnExpansion) {
   for (NodeId node = 10; node < 14; ++node) ASSERT_TRUE(wait_until_drained(node));
 
   // The members examine the lost objects again every second or two.
-  for (int poll = 0; poll < 40; ++poll) {
-    run_for(50ms);
-    ASSERT_EQ(count_slots(10), 0) << "poll " << poll;
-  }
+  EXPECT_EQ(find_max_slot_count(10, 2s), 0);
 }
 
 // The drained slots move to the emptied nodes, which are migration sources of slots that never become complete.
