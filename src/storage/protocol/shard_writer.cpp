@@ -84,8 +84,7 @@ class WriteRound {
       if (outcome) {
         accept_outcome(*outcome);
         if (overdue_time == kNever && 2 * durable_.count() >= shards_.size())
-          overdue_time = start_time_ + std::max(kOverdueFactor * (now - start_time_) + kOverdueSlack,
-                                                is_urgent ? Duration{} : context_.get_min_hedge_delay());
+          overdue_time = get_overdue_time(now, is_urgent);
         continue;
       }
       if (now >= context_.deadline)
@@ -112,6 +111,12 @@ class WriteRound {
     bool is_refused = false;                    // As busy.
     std::optional<std::size_t> released_index;  // Of the substitute's write that this one releases once it is durable.
   };
+
+  // Half of the shards became durable at `half_time`.
+  [[nodiscard]] TimePoint get_overdue_time(TimePoint half_time, bool is_urgent) const {
+    return start_time_ + std::max(kOverdueFactor * (half_time - start_time_) + kOverdueSlack,
+                                  is_urgent ? Duration{} : context_.get_min_hedge_delay());
+  }
 
   // Yields false if the stripe has to fail.
   Task<bool> wait_for_retry(Backoff& backoff) {

@@ -116,6 +116,20 @@ TEST_F(SpreadObjectTest, AStripeOfAWriteWaitsForRoomInFullDiskQueues) {
   expect_content(*open_object());
 }
 
+TEST_F(SpreadObjectTest, AStripeOfAWriteWaitsForTheFullDiskThatItsZonesNeed) {
+  policy_ = make_policy("fifo").value();
+  config_.node_count = kGroupSize;
+  config_.zone_count = 3;
+  config_.node.disk_count = 1;
+  start_cluster();
+  const std::unique_ptr<ObjectWriter> writer =
+      run_task(get_objects().create_object(make_context(), campaign::RegisterClient::get_key_name(0), kLayout)).value();
+  TaskScope tasks;
+  fill_queues(tasks, {{0, 0}});
+  expect_ok(run_task(writer->write_stripe(0, make_stripe(0), get_deadline())));
+  EXPECT_EQ(find_shards(0).size(), kGroupSize);
+}
+
 // The queued writes expire long before the disks would have served them.
 TEST_F(SpreadObjectTest, ALaterStripeIsReadAlthoughTheDisksQuoteADelayBeyondItsDeadline) {
   policy_ = make_policy("fifo").value();
