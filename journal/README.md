@@ -654,6 +654,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1701](1701-ceph-and-minio-on-devices.md) Ceph and MinIO on the same devices
 - [1720](1720-three-holes-in-the-lease-and-the-secrets.md) Frozen members, replaced processes and chosen secrets (not in the tree)
 - [1781](1781-tags-expiry-and-browsers.md) Tags, expiry and browsers
+- [1825](1825-errors-with-one-node-down.md) Errors with one node down, and a limit that was kept
 - [1830](1830-classes-and-large-objects.md) Classes and large objects
 - [1835](1835-sizing-the-demo.md) Sizing the demo to the available CPU time
 - [1836](1836-drain-beside-lost-objects.md) A drain beside lost objects flapped, and could wait for ever
