@@ -3,7 +3,8 @@ add_library(tierq_campaign STATIC campaign.cpp register_client.cpp storage_audit
             durability_checker.cpp gateway_faults.cpp outage_campaign.cpp retrying_client.cpp s3_connection.cpp
             partition_campaign.cpp
             race_campaign.cpp availability_campaign.cpp partial_faults.cpp quota_campaign.cpp part_campaign.cpp
-            volume_campaign.cpp rack_campaign.cpp zone_campaign.cpp reboot_campaign.cpp configuration_campaign.cpp)
+            volume_campaign.cpp rack_campaign.cpp zone_campaign.cpp reboot_campaign.cpp configuration_campaign.cpp
+            key_campaign.cpp)
 target_include_directories(tierq_campaign PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(tierq_campaign PUBLIC tierq_sim_cluster tierq_check tierq_load tierq_registry tierq_monitoring)
 
@@ -42,7 +43,9 @@ endforeach()
 foreach(seed RANGE 1 8)
   add_test(NAME FaultCampaign.configurations_seed_${seed}
            COMMAND fault_campaign --first-seed ${seed} --part configurations)
-  set_tests_properties(FaultCampaign.configurations_seed_${seed} PROPERTIES LABELS campaign)
+  add_test(NAME FaultCampaign.keys_seed_${seed} COMMAND fault_campaign --first-seed ${seed} --part keys)
+  set_tests_properties(FaultCampaign.configurations_seed_${seed} FaultCampaign.keys_seed_${seed}
+                       PROPERTIES LABELS campaign)
 endforeach()
 
 foreach(part quotas parts garbage partitions)

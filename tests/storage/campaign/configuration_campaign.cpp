@@ -203,8 +203,7 @@ class ConfigurationRun {
 
 }  // namespace
 
-CampaignResult run_configuration_campaign(std::uint64_t seed) {
-  Random random(seed);
+SimClusterConfig draw_s3_cluster_config(Random& random) {
   SimClusterConfig config{.simulator = {.seed = random.draw_bits()},
                           .node_count = 10 + random.draw_below(4),
                           .gateway_count = 2 + random.draw_below(2),
@@ -214,6 +213,12 @@ CampaignResult run_configuration_campaign(std::uint64_t seed) {
   config.controller.out_timeout = random.draw_duration(500ms, 3s);
   config.controller.mass_failure_timeout = random.draw_duration(3s, 10s);
   config.storage.maximum_sync_latency = random.draw_duration(200us, 20ms);
+  return config;
+}
+
+CampaignResult run_configuration_campaign(std::uint64_t seed) {
+  Random random(seed);
+  const SimClusterConfig config = draw_s3_cluster_config(random);
   const std::unique_ptr<Policy> policy = make_policy("tierq").value();
   SimCluster cluster(config, *policy);
   if (Status status = cluster.start(); !status.ok()) return {status};

@@ -3,6 +3,7 @@
 #include <CLI/CLI.hpp>
 
 #include "storage/campaign/configuration_campaign.h"
+#include "storage/campaign/key_campaign.h"
 #include "storage/campaign/quota_campaign.h"
 #include "storage/campaign/rack_campaign.h"
 #include "storage/campaign/volume_campaign.h"
@@ -32,7 +33,7 @@ int main(int argc, char** argv) {
   app.add_option("--part", part, "The simulation to run for each seed")
       ->check(CLI::IsMember({"all", "faults", "devices", "logs", "splits", "outages", "racks", "zones", "reboots",
                              "races", "availability", "partitions", "forks", "quotas", "parts", "garbage", "volumes",
-                             "configurations"}));
+                             "configurations", "keys"}));
   CLI11_PARSE(app, argc, argv);
 
   bool has_failed = false;
@@ -54,6 +55,7 @@ int main(int argc, char** argv) {
     run_part("quotas", tierq::campaign::run_quota_campaign);
     run_part("parts", tierq::campaign::run_part_campaign);
     run_part("configurations", tierq::campaign::run_configuration_campaign);
+    run_part("keys", tierq::campaign::run_key_campaign);
     run_part("garbage", tierq::campaign::run_garbage_campaign);
     run_part("forks", tierq::campaign::run_fork_campaign);
     run_part("volumes", tierq::campaign::run_volume_campaign);
