@@ -20,3 +20,26 @@ apply a condition or an exemption to a tail stripe, which is worse than a wrong 
 | Reads | 1,001 units/s | The same |
 
 `TrafficClass.LimitsEveryStripeOfAnObject` has these runs. Small reads beside such a batch were isolated before too, because they had their own class.
+
+## What else the classes of a tenant share
+With that fixed, a flood of one class was run beside another class's requests, on nine real nodes on one busy machine. The tenant's limit was 600, and the class `anonymous` had 100.
+
+| The flood | p99 of the tenant's 4 KiB GETs | Median of its 4 MiB GETs |
+|---|---|---|
+| None | 7.9 ms | 13 ms |
+| 64 signed GETs of 32 MiB, in a class without a limit | 17.6 ms | 28 ms |
+| 300 anonymous GETs of 4 KiB | 12.1 ms | 11 ms |
+| 300 anonymous GETs of 32 MiB | 8.3 ms | 503 after 10 s |
+| The same, after the change below | 9.4 ms | 11 ms |
+
+A download holds its buffer while it waits for its class's limit, and buffers were budgeted by tenant. So anyone could stop a tenant's large requests through its public bucket.
+Reading the other budgets found the same in listings: a tenant's 64 pending listings included those that waited for a class's limit. In the simulator, 200 anonymous clients made all ten of the tenant's own requests miss 500 ms, in both cases.
+
+| Option | Result |
+|---|---|
+| Bound the pending listings by class | Chosen. That budget has no guarantees, and the tenant's slots still bound the work. All ten listings succeed. |
+| Give anonymous reads a memory account of their own | Chosen. They count as one more tenant without a reservation. All ten reads succeed. |
+| The same for every class | Rejected for now. The memory guarantee is kept by tenant, so a reserved class would lose it, and a tenant would get five shares. The guarantee must first be divided among the classes. |
+| One account for the anonymous reads of all tenants | Rejected. One tenant's public bucket could stop another's. |
+
+So the signed classes of a tenant still share its memory, which is a known issue.

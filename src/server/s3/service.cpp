@@ -155,6 +155,8 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
   }
   operation.store.set_options(*options);
   operation.store.set_traffic_class(identity->traffic_class);
+  // Anyone can start downloads, which hold their buffers while they wait for the class's limit.
+  if (is_anonymous) operation.store.set_buffer_account(cpu_account);
   operation.store.set_wait(&wait);
   operation.store.set_unconfirmed_keys(unconfirmed_keys);
   operation.store.set_reply_hold(&reply_hold);

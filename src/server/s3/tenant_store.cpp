@@ -85,14 +85,15 @@ Task<Status> TenantStore::record_stripe_time(std::uint32_t stripe, Task<Status> 
 
 bool TenantStore::try_reserve_buffer(std::uint64_t data_size) {
   if (buffer_ || data_size <= kMaxUnbudgetedSize) return true;
-  buffer_ = objects_.get_resources().buffers.try_acquire_grant(tenant_, get_buffer_size(data_size));
+  buffer_ = objects_.get_resources().buffers.try_acquire_grant(buffer_account_, get_buffer_size(data_size));
   return static_cast<bool>(buffer_);
 }
 
 bool TenantStore::try_extend_buffer(std::uint64_t size) {
   while (std::max(buffer_.get_amount(), kMaxUnbudgetedSize) + (buffer_extensions_.size() * kBufferExtensionSize) <
          size) {
-    TenantBudget::Grant grant = objects_.get_resources().buffers.try_acquire_grant(tenant_, kBufferExtensionSize);
+    TenantBudget::Grant grant =
+        objects_.get_resources().buffers.try_acquire_grant(buffer_account_, kBufferExtensionSize);
     if (!grant) return false;
     buffer_extensions_.push_back(std::move(grant));
   }
@@ -103,8 +104,8 @@ Task<Status> TenantStore::reserve_buffer(std::uint64_t data_size) {
   if (reply_hold_ != nullptr) reply_hold_->release_charge();
   if (try_reserve_buffer(data_size)) co_return absl::OkStatus();
   const TimePoint start_time = runtime_.now();
-  Result<TenantBudget::Grant> grant =
-      co_await objects_.get_resources().buffers.acquire_grant(tenant_, get_buffer_size(data_size), make_deadline());
+  Result<TenantBudget::Grant> grant = co_await objects_.get_resources().buffers.acquire_grant(
+      buffer_account_, get_buffer_size(data_size), make_deadline());
   if (wait_ != nullptr) wait_->record_wait(WaitCause::kMemory, start_time, runtime_.now());
   if (!grant.ok()) co_return charged_ ? convert_busy_to_unavailable(grant.status()) : grant.status();
   buffer_ = std::move(*grant);

@@ -56,6 +56,9 @@ class TenantStore {
 
   void set_traffic_class(ClassIndex traffic_class) { traffic_class_ = traffic_class; }
 
+  // Charges the request's buffers to `account` instead of the tenant. It has no guaranteed part of the memory.
+  void set_buffer_account(TenantId account) { buffer_account_ = account; }
+
   // `wait` outlives this object and its readers and writers.
   void set_wait(RequestWait* wait) { wait_ = wait; }
 
@@ -98,7 +101,7 @@ class TenantStore {
   bool try_extend_buffer(std::uint64_t size);
 
   [[nodiscard]] StripeWindow make_stripe_window(OperationKind kind) const {
-    return {objects_.get_resources().buffers, tenant_, objects_.get_reserved_stripe_count(tenant_, kind)};
+    return {objects_.get_resources().buffers, buffer_account_, objects_.get_reserved_stripe_count(tenant_, kind)};
   }
 
   // Call before a transfer of several stripes. Fails as busy if the transfers in progress use up the tenant's limit.
@@ -202,6 +205,7 @@ class TenantStore {
   Runtime& runtime_;
   ObjectService& objects_;
   TenantId tenant_;
+  TenantId buffer_account_ = tenant_;
   ClassIndex traffic_class_ = 0;
   RequestWait* wait_ = nullptr;
   RequestOptions options_;

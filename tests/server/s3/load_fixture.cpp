@@ -1,5 +1,7 @@
 #include "server/s3/load_fixture.h"
 
+#include "server/s3/s3_server.h"
+
 #include <algorithm>
 #include <utility>
 
@@ -48,10 +50,12 @@ void LoadTest::start_cluster() {
   cluster_ = std::make_unique<SimCluster>(config_, *policy_);
   ASSERT_EQ(cluster_->start(), absl::OkStatus());
   for (std::size_t gateway = 0; gateway < config_.gateway_count; ++gateway) {
-    services_.emplace_back(cluster_->get_gateway_process(gateway), cluster_->get_gateway(gateway).get_objects(),
-                           [this](std::string_view access_key) {
-                             return &std::ranges::find(clients_, access_key, &Client::access_key)->tenant;
-                           });
+    services_.emplace_back(
+        cluster_->get_gateway_process(gateway), cluster_->get_gateway(gateway).get_objects(),
+        [this](std::string_view access_key) {
+          return &std::ranges::find(clients_, access_key, &Client::access_key)->tenant;
+        },
+        ServiceOptions{.find_named_tenant = make_named_tenant_lookup(cluster_->get_gateway(gateway))});
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include "control/placement/price.h"
 #include "runtime/storage_keys.h"
+#include "scheduling/resources/cpu_account.h"
 #include "storage/protocol/record_lister.h"
 
 namespace tierq {
@@ -24,7 +25,8 @@ constexpr Duration kPageDuration = 250ms;
 constexpr double kMaxTenantListingCount = 32;
 constexpr std::uint64_t kTenantSlotCount = 1024;
 
-// Bounds the admissions that a tenant's listings hold while they wait for its slots.
+// Bounds the admissions that a class's listings hold while they wait for the tenant's slots. The listings that wait for
+// admission count too, so each class has its own bound.
 constexpr std::uint64_t kMaxPendingListingCount = 64;
 
 }  // namespace
@@ -46,12 +48,11 @@ ObjectLister::ObjectLister(Pipeline& pipeline, const ResourceScheduler& resource
                          resources.listener) {}
 
 // Leaves the listing half of its remaining time.
-Task<Result<TenantBudget::Grant>> ObjectLister::acquire_grant(TenantBudget& budget, const Requester& requester,
-                                                              std::uint64_t amount) {
-  const RequestContext& context = requester.context;
-  auto grant = co_await budget.acquire_grant(context.tenant, amount,
+Task<Result<TenantBudget::Grant>> ObjectLister::acquire_grant(TenantBudget& budget, TenantId account,
+                                                              const RequestContext& context, std::uint64_t amount) {
+  auto grant = co_await budget.acquire_grant(account, amount,
                                              context.deadline - ((context.deadline - pipeline_.runtime.now()) / 2));
-  if (!grant.ok()) pipeline_.meter.record_refusal(context.tenant);
+  if (!grant.ok()) pipeline_.meter.record_refusal(context.tenant, context.traffic_class);
   co_return grant;
 }
 
@@ -89,17 +90,18 @@ Task<Result<ListPage>> ObjectLister::list_objects(Requester requester, ListRange
   const double page_rate = reservations_.get_reservation(context.tenant) / to_io_units(pipeline_.get_profile(), price);
   const auto concurrency =
       static_cast<std::uint64_t>(std::min(1 + (page_rate * to_seconds(kPageDuration)), kMaxTenantListingCount));
-  const auto pending = co_await acquire_grant(pending_listings_, requester, 1);
+  const TenantId class_account = get_cpu_account(context.tenant, context.traffic_class);
+  const auto pending = co_await acquire_grant(pending_listings_, class_account, context, 1);
   if (!pending.ok()) co_return pending.status();
   auto ticket = co_await pipeline_.admit_request(requester, {price, context.deadline});
   if (!ticket.ok()) co_return ticket.status();
   Result<TenantBudget::Grant> slots = tenant_slots_.try_acquire_grant(context.tenant, kTenantSlotCount / concurrency);
   if (!*slots) {
     if (*ticket) (*ticket)->suspend_request();
-    slots = co_await acquire_grant(tenant_slots_, requester, kTenantSlotCount / concurrency);
+    slots = co_await acquire_grant(tenant_slots_, context.tenant, context, kTenantSlotCount / concurrency);
     if (!slots.ok()) co_return slots.status();
   }
-  Result<TenantBudget::Grant> grant = co_await acquire_grant(admitted_listings_, requester, 1);
+  Result<TenantBudget::Grant> grant = co_await acquire_grant(admitted_listings_, context.tenant, context, 1);
   if (!grant.ok()) co_return grant.status();
   Result<RecordPage> page = RecordPage{};
   if (range.begin < range.end)

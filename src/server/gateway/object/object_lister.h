@@ -14,7 +14,7 @@ class ObjectLister {
 
  private:
   Task<Result<RecordPage>> list_in_steps(RequestContext context, ListRange range, std::uint32_t max_count);
-  Task<Result<TenantBudget::Grant>> acquire_grant(TenantBudget& budget, const Requester& requester,
+  Task<Result<TenantBudget::Grant>> acquire_grant(TenantBudget& budget, TenantId account, const RequestContext& context,
                                                   std::uint64_t amount);
 
   Pipeline& pipeline_;

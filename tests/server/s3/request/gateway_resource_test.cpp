@@ -6,7 +6,30 @@
 namespace tierq::s3 {
 namespace {
 
-class GatewayResourceTest : public LoadTest {};
+class GatewayResourceTest : public LoadTest {
+ protected:
+  // Floods a public bucket with anonymous GETs of `path`. Returns how many of ten such GETs in the default
+  // class succeed within 500 ms each.
+  std::ptrdiff_t count_reads_beside_flood(const std::string& path) {
+    config_.gateway.buffer_memory = 48 * kMiB;
+    start_cluster();
+    Client& client = add_client();
+    put_object(client, "/bucket/key", 2 * kStripeSize);
+    Client& flood = add_class_client(client, {.name = "anonymous", .limit = ClassRate{10}});
+    flood.access_key.clear();
+    EXPECT_EQ(run_call(client, {"PUT", "/bucket?acl=", "", {{"x-amz-acl", "public-read"}}}).status, 200);
+    start_loops(flood, {"GET", fmt::format("/{}:{}", client.tenant.name, path)}, 200);
+    run_for(2s);
+    for (int index = 0; index < 10; ++index) {
+      start_call(client, {"GET", "/" + path});
+      run_for(500ms);
+    }
+    EXPECT_GT(count_outcomes(flood, "200"), 0);
+    return std::ranges::count_if(client.attempts, [](const Attempt& attempt) {
+      return attempt.outcome == "200" && attempt.end_time - attempt.start_time < 500ms;
+    });
+  }
+};
 
 INSTANTIATE_TEST_SUITE_P(Seed, GatewayResourceTest, testing::Range(1, 4), testing::PrintToStringParamName());
 
@@ -65,6 +88,14 @@ TEST_P(GatewayResourceTest, SlowUploadsLeaveBufferMemoryToAReservedTenant) {
   }
   const std::ptrdiff_t served_count = count_outcomes(gold, "200");
   EXPECT_EQ(served_count, 10);
+}
+
+TEST_P(GatewayResourceTest, AnonymousDownloadsLeaveBufferMemoryToTheirTenant) {
+  EXPECT_EQ(count_reads_beside_flood("bucket/key"), 10);
+}
+
+TEST_P(GatewayResourceTest, TheListingsOfAThrottledClassBlockNoOtherClass) {
+  EXPECT_EQ(count_reads_beside_flood("bucket"), 10);
 }
 
 // There are more throttled tenants than listings that a gateway runs at a time.
