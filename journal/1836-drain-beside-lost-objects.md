@@ -14,10 +14,13 @@ each pass, and a drain ended only at a heartbeat in which no group was in a pass
 | Ignore what the pass's scan lists, and end the result on any other finding | Not built. The repairer, the dirty-key checker and the audit also check lost keys, and the result would end each time. |
 | **The member remembers the versions that it found lost, and keeps its result until it finds anything else** | Chosen. A pass that finds nothing new then counts as part of the pause, during which the result was already trusted. |
 
-The result ends when another key or version lacks its shard, when a lost key is restored or deleted, when a repair fails or finds a possible copy, and when a node or the group changes.
+The result ends when another key or version lacks its shard, when a lost key is restored, when a repair fails or finds a possible copy, and when a node or the group changes.
 It is not reported while the member needs a merge.
 
-**Limit.** The member remembers 4,096 versions in each group, the bound of its list of missing shards. Beyond that it behaves as before, so the jitter stays.
+**Wrong guess.** The first version also ended the result when a lost key was deleted, which seemed rare. A longer run flapped after 80 s, when 36 lost keys went away
+together, probably by the collection of replaced objects. `*WhileLostObjectsAreDeleted` fails with that version.
+
+**Limit.** The member remembers 4,096 versions in each group, the bound of its list of missing shards. Beyond that it behaves as before, so the jitter stays. `KnownIssueLostObjects.*` shows that.
 
 **Tests.** Without the fix, `SlotCountOfADrainedNodeStaysZero` saw 1 slot after 1.2 s, and the test above saw 6 after 0.3 s.
 

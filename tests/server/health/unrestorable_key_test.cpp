@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "server/health/health_fixture.h"
 #include "server/node/repair/membership_table.h"
@@ -121,6 +122,26 @@ TEST_F(LostObjectTest, SlotCountOfADrainedNodeStaysZero) {
   start_drain(8);
   ASSERT_TRUE(wait_until_drained(8));
   EXPECT_EQ(find_max_slot_count(8, 6s), 0);
+}
+
+TEST_F(LostObjectTest, SlotCountOfADrainedNodeStaysZeroWhileLostObjectsAreDeleted) {
+  start_with_lost_objects(400);
+  start_drain(0);
+  ASSERT_TRUE(wait_until_drained(0));
+  for (std::size_t index = 0; index < 150; ++index) {
+    expect_ok(run_task(get_objects().delete_object(make_context(), make_name(index))));
+    ASSERT_EQ(find_max_slot_count(0, 40ms), 0) << "after deletion " << index;
+  }
+}
+
+using KnownIssueLostObjects = LostObjectTest;
+
+TEST_F(KnownIssueLostObjects, SlotCountOfADrainedNodeStaysZeroBesideManyLostObjects) {
+  start_with_lost_objects(Membership::kMaxMissingCount + 100);
+  start_drain(0);
+  ASSERT_TRUE(wait_until_drained(0));
+  const auto has_slots = [&] { return count_slots(0) > 0; };
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(wait_until(has_slots, 30s)), "has_slots");
 }
 
 TEST_F(LostObjectTest, DrainsMembersWithAndWithoutAShardOfALostObject) {

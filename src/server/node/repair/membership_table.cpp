@@ -43,13 +43,14 @@ MembershipPtr make_half(const Membership& parent, GroupId group) {
   return half;
 }
 
-// `missing_version` is the version of `key` whose shard the disk lacks, if any.
-void track_lost_key(Membership& membership, const Bytes& key, std::optional<Version> missing_version) {
+// A shard that is newly missing, or a lost one that is restored, ends the result of the last pass. A lost version that
+// is deleted or replaced does not, because the member then depends on no further node.
+void track_lost_key(Membership& membership, const Bytes& key, Version version, bool is_missing) {
   const auto entry = membership.lost_versions.find(key);
-  const bool was_lost = entry != membership.lost_versions.end();
-  if (missing_version == (was_lost ? std::optional(entry->second) : std::nullopt)) return;
-  if (was_lost) membership.lost_versions.erase(entry);
-  membership.lost_key_substitutes.reset();
+  const bool was_lost = entry != membership.lost_versions.end() && entry->second == version;
+  if (was_lost && is_missing) return;
+  if (entry != membership.lost_versions.end()) membership.lost_versions.erase(entry);
+  if (was_lost || is_missing) membership.lost_key_substitutes.reset();
 }
 
 }  // namespace
@@ -357,7 +358,7 @@ void MembershipTable::check_record(Membership& membership, const Bytes& key, con
     handlers_.on_shard_pending(membership, key);
   }
 
-  track_lost_key(membership, key, stripes.empty() ? std::nullopt : std::optional(record.version));
+  track_lost_key(membership, key, record.version, !stripes.empty());
   const auto entry = membership.missing.find(key);
   const bool was_listed = entry != membership.missing.end();
   if (was_listed) {
