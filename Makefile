@@ -27,8 +27,9 @@ test: configure
 	ninja -C build -j $(JOBS)
 	$(CTEST) --test-dir build
 
-# Without the campaigns, the long simulations and most tests on real processes.
-SLOW_LABELS := campaign|qos_campaign|qos_scenario|scale|overload|s3_client|cli|testbed|monitoring|independent|upgrade|full_volume|packaging
+# Without the campaigns, the suites of long simulations and most tests on real processes.
+SLOW_SIMULATIONS := campaign|qos_campaign|qos_scenario|scale|overload|node|health|bench|share
+SLOW_LABELS := $(SLOW_SIMULATIONS)|s3_client|cli|testbed|monitoring|independent|upgrade|full_volume|packaging
 
 test-fast: configure
 	scripts/install-dependencies.sh test

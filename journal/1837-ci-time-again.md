@@ -23,6 +23,11 @@ identical with and without the plugin. By construction, a check that compares ou
 
 The sanitizer build now also runs in the background of the first phase, where it has the idle cores. Starting the longest tests first was not tried, because the linters fill the cores at the end.
 
+## `make test-fast`
+It should take under two minutes. Its tests took 1,377 s of CPU time at a load average of 50, one experimental test included, which needs about 12 cores.
+The suites `node`, `health`, `bench` and `share` were four fifths of that, and now run only in `make test`. The other 1,438 tests take 270 s of CPU time, and 63 s with five jobs.
+By that figure, two cores need slightly more than two minutes; that was not run.
+
 ## The fuzzer had lost its instrumentation
 Its copy of the parsers was chosen by file patterns, and the move of the sources had left five of them without a match, and most S3 files outside theirs. Nothing failed: the targets ran, but without coverage
 feedback from those parsers. A pattern without a match is now an error.
