@@ -34,14 +34,41 @@ A process stores its lock only once its own wait has ended. Otherwise a second r
 of its three restarts as well as the first. So the number of restarts is the same. The refusal is now one check in the function that loads a secret file, and it replaces a guard in each process,
 a message, and a rule in the controller. The random secret of a local cluster of 0.6.0 cannot be told from a chosen one, so `cluster up` replaces it.
 
-## State
-**None of this is in the tree.** Commit 890ab594 has it, on top of the zones and the splits, and is an ancestor through an `ours` merge. It has had no independent check and no fault campaign, and the last versions of its two models have not run.
-Of 1,082 tests of the nodes, controllers, claims and commands, three fail with it:
+## What the wait broke
+The first version, commit 890ab594, stayed out of the tree for three failing tests. One only misused a command. Commits 0bd47a42, 07652853 and e38f611c are the version that landed.
 
-| Test | Failure |
+| Test | Cause | Change |
+|---|---|---|
+| `MissingVolumeTest.WriteKeepsItsShardsOnDisksThatCannotCatchUp` | A merge that has failed for 5.5 s is retried only after a quarter of that. The write, whose `write_timeout` is 5 s there, missed its last chance. | A merge is also retried when the wait ends. The test fails again without that line. |
+| `ShardMigrationTest.KeepsEveryShardThroughPowerLossesOfAllNodes` | No shard was lost. The migration finished during the first wait, so the test interrupted it once instead of three times. | The migration resumes only after the node has caught up, or after a minute. This test was the reason; I have measured no gain in the time to catch up. |
+| `KnownIssueRollbackEvidence.NoReadIsStaleIfTheWritersGatewayReturnsWithinTwoSeconds` | After a reboot, the wait outlasts the pause, and hides the issue. | The test kills the processes instead, and shows the issue as before. |
+| `KnownIssueCpuShortage.WeightsDivideTheNodesTimeByPrice` | It is [marginal](991-open-bugs-under-overload.md), and its one seed began to keep the promise. | It tries up to six seeds, each with the earlier bounds. |
+| `SequencerOutage.ReservationsAreNeitherLostNorDoubled/kill` | The reserved tenants get 1.089 times their reservation, and the bound is 1.08. Without the renewals they get 1.069. | None; see below. |
+| `TrafficClass.IsolatesInteractiveReadsWhileTheBatchSaturatesAGatewaysCpu` | The p99 is 13.6 ms instead of 12.7 ms, and the bound is 13.1 ms. Of the seeds 1 to 8, four break it without the renewals (at worst 29.6 ms), and six with them (25.5 ms). | None. The test had passed by its seed. |
+
+For the sequencer, I suspected that the claims now wait for more members. But the run is the same if the gateway renews its lease and ignores it, and renewal intervals that are 7, 19 and 31 ms longer give 1.092, 1.064 and 1.081.
+With or without renewals, those tenants get about 1.2 times their reservation while the sequencer is dead, and this seed kills it four times. Six other seeds give 1.038 to 1.044 with renewals and 1.037 to 1.046 without.
+
+Two designs would shorten the wait. I built neither, because a reboot takes longer than they would save:
+
+| Design | Limit |
 |---|---|
-| `CliTest.BackupIsEncrypted*` | A command of the changed test lacks quotes around a path. |
-| `MissingVolumeTest.WriteKeepsItsShardsOnDisksThatCannotCatchUp` | The write passes `write_timeout`, presumably because the emptied nodes now wait for their predecessors. |
-| `ShardMigrationTest.KeepsEveryShardThroughPowerLossesOfAllNodes` | It interrupts the migration once instead of three times, presumably for the same reason. |
+| The leader reports for how long the predecessor has been down. | After a power loss of the whole cluster, the new leader does not know. |
+| The wait ends once every gateway with a lease has confirmed the new map. | A new leader does not know the gateways either, so the lock's id would stay, beside a second mechanism. |
 
-A node would vote 5.5 s after a reboot at the earliest if too few other members vote, which the catching up of [1740](1740-catching-up-from-a-change-log.md) has not been measured against.
+## What remains
+Leases only protect reads of five or six members. If five members are started from copies of their volumes while the originals run on, cut off with two more members, then both sides have seven.
+Each side is then in a state in which a cluster must serve, so this is part of the [fault model](../docs/developers/failures.md#clocks). So is a clone of a running virtual machine, which has the same boot id.
+The simulator cannot run two processes at one address. Its tests therefore check the wait, and only the model checks that the wait suffices.
+
+## Measurements
+`cluster up` of nine nodes took 1.8 to 2.1 s in four restarts, and 8.3 s after five data directories had been replaced by copies (real processes on one busy machine, modeled disks).
+
+In the simulator, `scenarios/control-outage.toml` keeps every promise that it exercises, with 41,139 errors against 41,108 at d0be6a75 (one run each).
+A gateway keeps its lease through the loss of the leader. The rolling upgrade from 0.6.0, the return and the finalization pass on real processes, under clients that never retry.
+
+| Model | States | Time | Planted bugs caught |
+|---|---|---|---|
+| `membership_lease.pml` with the gateway's lease, `MAX_TIME` 3 | 1.7 million | 7 s | 3 of 3 |
+| The same with `MAX_TIME` 4, run once | 8.9 million | 37 s | 3 of 3 |
+| `predecessor_lease.pml` with three starts | 1.3 million | 6 s | 4 of 4 |

@@ -652,7 +652,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1762](1762-abandoning-a-lost-group.md) Abandoning a lost group
 - [1700](1700-realistic-seeds-again.md) The realistic campaign again, and writes released too late
 - [1701](1701-ceph-and-minio-on-devices.md) Ceph and MinIO on the same devices
-- [1720](1720-three-holes-in-the-lease-and-the-secrets.md) Frozen members, replaced processes and chosen secrets (not in the tree)
+- [1720](1720-three-holes-in-the-lease-and-the-secrets.md) Frozen members, replaced processes and chosen secrets
 - [1781](1781-tags-expiry-and-browsers.md) Tags, expiry and browsers
 - [1825](1825-errors-with-one-node-down.md) Errors with one node down, and a limit that was kept
 - [1830](1830-classes-and-large-objects.md) Classes and large objects
