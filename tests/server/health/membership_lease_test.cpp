@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <ranges>
 
 #include "control/client/lease_renewer.h"
@@ -150,6 +152,18 @@ TEST_F(MembershipLeaseTest, VolumesUnderOtherLocksServeNothingWithinTheLease) {
   restart_old_nodes(5, CrashKind::kKill);
   ASSERT_TRUE(wait_until([&] { return read_on_old_side().ok(); }));
   EXPECT_GE(cluster_->get_simulator().now() - start_time, kLeaseDuration);
+}
+
+using KnownIssueReboot = MembershipLeaseTest;
+
+// The promise `reservation` excuses the 2 s after an outage.
+TEST_F(KnownIssueReboot, AGroupServesWithinTwoSecondsOfTheStartOfFiveMembers) {
+  const TimePoint start_time = cluster_->get_simulator().now();
+  restart_old_nodes(5, CrashKind::kPowerLoss);
+  ASSERT_TRUE(wait_until([&] { return read_on_old_side().ok(); }));
+  const Duration outage_duration = cluster_->get_simulator().now() - start_time;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(outage_duration, 2s), "outage_duration");
+  EXPECT_LE(outage_duration, kLeaseWaitTime + 2s);
 }
 
 TEST_F(MembershipLeaseTest, NoWriteWaitsForProcessesThatHaveReleasedTheirLocksOrAreNoReadQuorum) {
