@@ -1,6 +1,6 @@
 # Dirty flags: 503 instead of a wrong 507
 
-All results are from the simulator.
+The results are from the simulator, unless they name real nodes.
 
 ## The problem
 Unreferenced parts count against the quota while a group that the collector needs is unavailable. A tenant below its quota then got 507, which tells it to delete data.
@@ -38,7 +38,11 @@ The comparison ran seeds 1-200 of an earlier version, which stopped 4 to 8 nodes
 | Only pending | 0 | 0 | 332 | 207 | 1,061 |
 | Both | 0 | 0 | 332 | 207 | 1,061 |
 
-Seeds 1-500 of the final version pass.
+That version never needed a stalled flag, so the final one also writes 10 s after the nodes' return, when no group is frozen but the collectors still wait for their next attempts.
+Of its seeds 1-200, 35 fail without flags, 1 with only the stalled kind, and 1 with only the pending kind. With both, seeds 1-500 pass, and so do seeds 1-1,000 of `--part parts`.
+
+In one run on 14 real nodes, a tenant filled its quota with 12 multipart objects, and five nodes were killed. It got 507 until it had deleted 11 of them. It could then store 10 objects of that size again, and got the new 503 for the eleventh.
+40 s after the nodes' return it stored exactly one more, and then got 507.
 
 The writes that succeed are the same in all rows, so the flags only change the refusal. They also hand the collection over: if the entry's group was down and the gateway stopped,
 only a sweep used to find the parts, up to 75 minutes later.

@@ -664,3 +664,4 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1801](1801-losing-a-machine-again.md) Losing a machine at peak, on separate machines
 - [1820](1820-dirty-flags.md) Dirty flags: 503 instead of a wrong 507
 - [1821](1821-counting-restarted-groups.md) Counting restarted groups, and every chain to a survivor
+- [1822](1822-keys-in-the-fault-campaign.md) Restricted keys in the fault campaign

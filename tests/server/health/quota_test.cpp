@@ -750,6 +750,19 @@ class TwoCellQuotaTest : public CellOutageQuotaTest {
     cluster_->kill_process(cluster_->get_gateway_process(0));
   }
 
+  void kill_all_controllers() {
+    for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
+      cluster_->kill_process(cluster_->get_controller_process(index));
+  }
+
+  // Starts the controllers, the cell that `kill_cell` stops, and the gateway.
+  void restart_with_other_cell() {
+    restart_controllers();
+    restart_cell();
+    run_for(15s);
+    restart_gateway();
+  }
+
   void partition_cell_from(SimProcess& process) {
     for (const NodeId node : cell_nodes_)
       cluster_->get_simulator().get_network().add_partition({&process}, {&cluster_->get_node_process(node)});
@@ -945,10 +958,7 @@ TEST_F(TwoCellQuotaTest, CountsACellThatOnlyAFollowerCouldReach) {
   run_for(3s);
   stop_nodes_and_gateway();
   cluster_->heal_partitions();
-  restart_controllers();
-  restart_cell();
-  run_for(15s);
-  restart_gateway();
+  restart_with_other_cell();
   expect_refusal(try_available_write());
 }
 
@@ -964,17 +974,13 @@ TEST_F(TwoCellQuotaTest, CountsACellOfWhichOnlyOneNodeCouldReachOneOfTheOther) {
   for (const NodeId node : writing_nodes) partition_cell_from(cluster_->get_node_process(node));
   partition_cell_from(cluster_->get_gateway_process(0));
   for (const NodeId node : cell_nodes_ | std::views::drop(1)) kill_node(node);
-  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
-    cluster_->kill_process(cluster_->get_controller_process(index));
+  kill_all_controllers();
   run_for(10s);
   add_objects(100);
   run_for(2s);
   stop_nodes_and_gateway();
   cluster_->heal_partitions();
-  restart_controllers();
-  restart_cell();
-  run_for(15s);
-  restart_gateway();
+  restart_with_other_cell();
   expect_refusal(try_available_write());
 }
 
@@ -986,15 +992,11 @@ class IdleGatewayQuotaTest : public TwoCellQuotaTest {
 // The second gateway serves no request, and is the only process that runs both during the writes and afterwards.
 TEST_F(IdleGatewayQuotaTest, CountsACellThatTookWritesWithoutAController) {
   kill_cell();
-  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
-    cluster_->kill_process(cluster_->get_controller_process(index));
+  kill_all_controllers();
   add_objects(100);
   run_for(2s);
   stop_nodes_and_gateway();
-  restart_controllers();
-  restart_cell();
-  run_for(15s);
-  restart_gateway();
+  restart_with_other_cell();
   expect_refusal(try_available_write());
 }
 
@@ -1002,15 +1004,11 @@ using KnownIssueTwoCellQuota = TwoCellQuotaTest;
 
 TEST_F(KnownIssueTwoCellQuota, CountsACellThatTookWritesWithoutAController) {
   kill_cell();
-  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
-    cluster_->kill_process(cluster_->get_controller_process(index));
+  kill_all_controllers();
   add_objects(100);
   run_for(5s);
   stop_nodes_and_gateway();
-  restart_controllers();
-  restart_cell();
-  run_for(15s);
-  restart_gateway();
+  restart_with_other_cell();
   const Status status = try_available_write();
   EXPECT_NONFATAL_FAILURE(expect_refusal(status), "OK");
 }
@@ -1037,15 +1035,11 @@ INSTANTIATE_TEST_SUITE_P(ObjectCounts, UnreportedCellQuotaTest, testing::Values(
 
 TEST_P(UnreportedCellQuotaTest, WritesThatReachedNoOtherProcessCountWhenTheirCellReturns) {
   kill_cell();
-  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
-    cluster_->kill_process(cluster_->get_controller_process(index));
+  kill_all_controllers();
   add_objects(GetParam());
   run_for(5s);
   stop_nodes_and_gateway();
-  restart_controllers();
-  restart_cell();
-  run_for(15s);
-  restart_gateway();
+  restart_with_other_cell();
   expect_ok(try_available_write());
   for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
     if (std::ranges::count(cell_nodes_, node) == 0) restart_node(node);
@@ -1067,8 +1061,7 @@ TEST_P(ReachableCellQuotaTest, CountsACellThatTookWritesWithoutAController) {
   for (const NodeId node : cell_nodes_) {
     if (running_index && node != cell_nodes_.at(*running_index)) kill_node(node);
   }
-  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
-    cluster_->kill_process(cluster_->get_controller_process(index));
+  kill_all_controllers();
   for (NodeId node = 0; is_partitioned && node < cluster_->get_node_count(); ++node) {
     if (std::ranges::count(cell_nodes_, node) == 0) partition_cell_from(cluster_->get_node_process(node));
   }
@@ -1077,10 +1070,7 @@ TEST_P(ReachableCellQuotaTest, CountsACellThatTookWritesWithoutAController) {
   run_for(2s);
   stop_nodes_and_gateway();
   cluster_->heal_partitions();
-  restart_controllers();
-  restart_cell();
-  run_for(15s);
-  restart_gateway();
+  restart_with_other_cell();
   expect_refusal(try_available_write());
 }
 
@@ -1095,10 +1085,7 @@ TEST_P(StoppedCellQuotaTest, CountsACellAfterEveryProcessHasStopped) {
   run_for(5s);
   stop_nodes_and_gateway();
   cluster_->heal_partitions();
-  restart_controllers();
-  restart_cell();
-  run_for(15s);
-  restart_gateway();
+  restart_with_other_cell();
   expect_room_for_one_object();
 }
 

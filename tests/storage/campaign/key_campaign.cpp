@@ -100,23 +100,30 @@ class KeyRun {
   void apply_fault() {
     switch (random_.draw_below(10)) {
       case 0:
-        return faults_.cut_off_gateways_from_controllers();
+        faults_.cut_off_gateways_from_controllers();
+        break;
       case 1:
-        return faults_.kill_controllers();
+        faults_.kill_controllers();
+        break;
       case 2:
-        return faults_.restart_gateways();
+        faults_.restart_gateways();
+        break;
       case 3:
-        return faults_.interrupt_gateway();
+        faults_.interrupt_gateway();
+        break;
       case 4:
-        return isolate_gateway();
+        isolate_gateway();
+        break;
       default:
-        return faults_.apply_random_fault();
+        faults_.apply_random_fault();
+        break;
     }
   }
 
   // Only the clients still reach it, so it cannot learn of any change.
   void isolate_gateway() {
     std::vector<SimProcess*> others;
+    others.reserve(cluster_.get_node_count() + cluster_.get_controller_count());
     for (NodeId node = 0; node < cluster_.get_node_count(); ++node) others.push_back(&cluster_.get_node_process(node));
     if (random_.draw_bool(0.5)) others.resize(2 + random_.draw_below(others.size() - 2));
     for (std::size_t index = 0; index < cluster_.get_controller_count(); ++index)
@@ -228,7 +235,8 @@ class KeyRun {
       }
     }
     const Result<Tenant> tenant = simulator_.run_task(cluster_.get_admin().get_tenant(tenant_name_));
-    if (!tenant.ok()) return result_.add_failure(tenant.status());
+    result_.add_failure(tenant.status());
+    if (!tenant.ok()) return;
     const KeyHistory key{{tenant->access_key, tenant->secret_key}};
     if (const int status = simulator_.run_task(send_request({"GET", kForbiddenPath}, 0, key)).status; status != 404)
       result_.add_failure(absl::InternalError(fmt::format("GET {} got {} instead of 404", kForbiddenPath, status)));

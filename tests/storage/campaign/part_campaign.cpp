@@ -54,6 +54,7 @@ class PartRun {
     result_.add_failure(set_quota(1000 * kPartSize));
     repeat_request({"PUT", "/bucket"});
     std::vector<S3Request> requests;
+    requests.reserve(kOutageObjectCount);
     for (int index = 0; index < kOutageObjectCount; ++index)
       requests.push_back(prepare_removal(fmt::format("/bucket/{}", index)));
     simulator_.run_for(kCountingTimeout);
@@ -77,6 +78,9 @@ class PartRun {
 
     for (const NodeId node : killed_nodes_)
       result_.add_failure(cluster_.restart_process(cluster_.get_node_process(node)));
+    // No group is frozen any more, but the collectors wait for their next attempts.
+    simulator_.run_for(kFlaggingTimeout);
+    check_refusals(acknowledged_requests);
     simulator_.run_for(kTakeoverTimeout);
     result_.add_failure(set_quota(1000 * kPartSize));
     simulator_.run_for(kCountingTimeout);
