@@ -45,6 +45,10 @@ Zero is not early enough, because hot disks are overdue by 0.15-0.4 s. The floor
 The busy reply serves nothing more. The writes that still expired had spent up to 46% of their time waiting for admission behind their own tenant, and had no effect.
 A spare request gets the same reply, and `reservation` counts it as unserved. A tenant that is not backlogged still gets an error, and so does a write whose commit has begun.
 
+The first version gave that reply also to a write that had stored its shards, with less than the estimated time for its commit left. Many of those would have committed.
+The scenario of `stress` seed 12 pauses all nodes during a repair. In five seeds its worst tenant is 35-65% short before, 73-100% with that version, and 40-73% now that the reply
+waits for the deadline. The deadline from the release alone gives 36-70%, so it may cost a little there.
+
 Not built: keeping the stripe's data until the commit, which would save the restoration its six reads. `head_start` is no help, since it orders only an uncontended queue.
 
 Of the 40 small seeds in 100001-100044, 8 broke a promise before, and 5 with the busy reply and a deadline without the floor. That is within noise.

@@ -89,7 +89,9 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
 
   [[nodiscard]] bool is_shed() const override {
     // A backlogged tenant's reserved request has waited behind its earlier ones, for admission and at the disks.
-    const bool is_over_reservation = !is_reserved() || link_.get_client().get_flow_status(tenant).is_backlogged;
+    // Until its deadline it may still commit.
+    const bool is_over_reservation =
+        !is_reserved() || (now() >= request_deadline && link_.get_client().get_flow_status(tenant).is_backlogged);
     const bool is_deferred = is_over_reservation && admission_.congestion_time_ >= release_time;
     const bool is_released_late = release_time - arrival_time_ > expiry - release_time;
     return (is_deferred || is_released_late) && admission_.receipt_time_ > now() - kMaxReceiptAge;
@@ -173,6 +175,7 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
   }
 
   RequestWait* request_wait = nullptr;
+  TimePoint request_deadline;  // `expiry` is earlier by the time for a commit.
   Signal signal;
   share::RateLimitClient::PendingRequest pending_request;
 
@@ -427,6 +430,7 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
   ticket->is_overtaking = request.is_overtaking;
   ticket->traffic_class = request.traffic_class;
   ticket->request_wait = request.wait;
+  ticket->request_deadline = request.deadline;
   SequencerLink& link = get_link(tenant);
   const auto update_stopwatch = [&](bool lacks_limit_share) {
     const bool is_limited = lacks_limit_share || link.get_client().get_flow_status(tenant).is_at_limit;
