@@ -146,6 +146,31 @@ TEST_F(UnnoticedRollbackTest, AnotherGatewayReadsADeleteThatItsWriterReplaysAtOn
   EXPECT_EQ(read_value(), kDeleted);
 }
 
+// An abandoned group lacks the tombstone too, which a former member must not take for a rollback.
+TEST_F(UnnoticedRollbackTest, AFormerMemberRevivesNoDeletedObjectOfAnAbandonedGroup) {
+  config_.node_count = kGroupSize + 1;
+  start_and_save_snapshots({0});
+  const NodeId former_member = current_nodes_.front();
+  kill_node(former_member);
+  run_for(30s);
+  delete_value();
+  restart_writer();
+  for (NodeId node = 0; node < config_.node_count; ++node) {
+    if (node != former_member) restart_node(node, RestartDisk::kEmpty);
+  }
+  run_for(15s);
+  std::vector<GroupId> ids;
+  const std::vector<LostGroup> lost_groups = run_task(cluster_->get_admin().list_lost_groups()).value();
+  std::ranges::transform(lost_groups, std::back_inserter(ids), &LostGroup::id);
+  expect_ok(run_task(cluster_->get_admin().abandon_groups(ids)));
+  run_for(15s);
+  ASSERT_EQ(read_value(), kDeleted);
+
+  start_current_volumes();
+  run_for(30s);
+  EXPECT_EQ(read_value(), kDeleted);
+}
+
 TEST_F(UnnoticedRollbackTest, SixSnapshotsNeverStopWaitingForThreeSilentHolders) {
   start_and_save_snapshots({0, 1, 2});
   write_value("new");
