@@ -85,3 +85,10 @@ A gateway with 4 threads ran on real processes, with 15 files instrumented: the 
 | Without the lock on the other thread's writes | Reports in `copy_other_writes`, and a crash |
 
 It was one run of each, and is not part of the test suite.
+
+## The handover revived deleted objects
+An independent check of the handover found a new wrong answer without any rollback. A node is replaced, objects are deleted, and their groups are lost and abandoned. When the node returned,
+its records looked lost, because the abandoned group had no tombstones either: of 40 deleted keys on real processes, 6 returned their content and 27 got 503. The model had no abandonment, so it could not show this.
+
+The map does not remember an abandonment, but one empties at least seven slots. The handover now skips a record if five members have joined since its epoch. With fewer, each read quorum has a member that kept its records.
+Seven would be the exact figure, but an abandoned group can serve before all its dead members are replaced. The price is that a group which was rolled back and then mostly moved gets no handover. The 40 keys now stay deleted.
