@@ -61,6 +61,9 @@ Leases only protect reads of five or six members. If five members are started fr
 Each side is then in a state in which a cluster must serve, so this is part of the [fault model](../docs/developers/failures.md#clocks). So is a clone of a running virtual machine, which has the same boot id.
 The simulator cannot run two processes at one address. Its tests therefore check the wait, and only the model checks that the wait suffices.
 
+The wait also breaks `reservation`, which excuses only 2 s after an outage. An independent check found that: on real processes, the last GET was answered 6.4 to 6.6 s after the start of twelve nodes with new locks, instead of 0.4 s.
+`KnownIssueReboot.*` shows it. Nobody has traced the second beyond the wait. No scenario shows it, because their `kill` is no reboot.
+
 ## Measurements
 `cluster up` of nine nodes took 1.8 to 2.1 s in four restarts, and 8.3 s after five data directories had been replaced by copies (real processes on one busy machine, modeled disks).
 
@@ -72,3 +75,15 @@ A gateway keeps its lease through the loss of the leader. The rolling upgrade fr
 | `membership_lease.pml` with the gateway's lease, `MAX_TIME` 3 | 1.7 million | 7 s | 3 of 3 |
 | The same with `MAX_TIME` 4, run once | 8.9 million | 37 s | 3 of 3 |
 | `predecessor_lease.pml` with three starts | 1.3 million | 6 s | 4 of 4 |
+
+The fault campaign ran on e38f611c, from seed 1. No seed gave a wrong answer or lost data. "Before" is a build from shortly before these commits.
+
+| Part | Seeds | Failures |
+|---|---|---|
+| `partitions`, which now also freezes five or six members | 2,000 | 485: a node that has missed `recover --lost` stays refused. It did before too, and is now `KnownIssueMissedRecovery.*`. |
+| `forks` | 2,000 | 587 and 1564: a copy's volume stops the cluster. Before, only 587 of the same seeds failed. Not diagnosed. |
+| `zones` | 2,000 | 543: a read cannot write a record back to seven members, presumably after an interrupted commit. It passed before. |
+| `volumes` | 2,000 | None |
+| `quotas` | 300 | 4 and 99: a write fails for lack of a measurement. Before, only 4 failed. |
+| `outages` | 300 | None |
+| `faults` | 150 | None |

@@ -52,3 +52,8 @@ foreach(part quotas parts garbage partitions)
   add_test(NAME FaultCampaign.${part} COMMAND fault_campaign --count 16 --part ${part})
   set_tests_properties(FaultCampaign.${part} PROPERTIES LABELS campaign)
 endforeach()
+
+# A node that has missed `recover --lost` is still refused 120 s after the partition has healed.
+add_test(NAME KnownIssueMissedRecovery.partitions_seed_485 COMMAND fault_campaign --first-seed 485 --part partitions)
+set_tests_properties(KnownIssueMissedRecovery.partitions_seed_485
+                     PROPERTIES LABELS campaign PASS_REGULAR_EXPRESSION "node-0 is down in the map")
