@@ -30,3 +30,9 @@ The case that it named already held: nodes of the other cell that the keeper rea
 
 The first change costs each gateway thread a third of a call per node and second while groups are frozen: by calculation, 400 small calls a second at each of 600 nodes with 1,200 threads.
 The second rule of the proof was "not refused while below the quota", which tierq itself breaks for deleted data. The proof needs only a tenant that has never written more.
+
+**Wrong definition.** The first rewrite called a write isolated if no chain led to any process that survives. A second model-written review partitioned two cells, each with its gateway, and filled the quota on both sides:
+every process survives there. Isolation is now relative to the gateway that admits the later write, and the same two runs prove it.
+
+That definition exposes a chain that is still unused: a link between two nodes that each hear their own side's keeper. Nodes would have to poll each other while groups are frozen, as gateways do.
+That is not built, and `KnownIssuePartitionedQuota` shows both cases.

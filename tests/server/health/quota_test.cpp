@@ -750,6 +750,20 @@ class TwoCellQuotaTest : public CellOutageQuotaTest {
     cluster_->kill_process(cluster_->get_gateway_process(0));
   }
 
+  // The nodes outside `cell_nodes_`.
+  std::vector<NodeId> list_other_nodes() {
+    std::vector<NodeId> nodes;
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+      if (std::ranges::count(cell_nodes_, node) == 0) nodes.push_back(node);
+    }
+    return nodes;
+  }
+
+  // The one of `nodes` that yields to all others as a keeper.
+  static NodeId find_last_keeper(const std::vector<NodeId>& nodes) {
+    return std::ranges::max(nodes, {}, [](NodeId node) { return mix_bits(node + 1ULL); });
+  }
+
   void kill_all_controllers() {
     for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
       cluster_->kill_process(cluster_->get_controller_process(index));
@@ -965,12 +979,8 @@ TEST_F(TwoCellQuotaTest, CountsACellThatOnlyAFollowerCouldReach) {
 // That node of the other cell reaches neither the keeper nor a majority of any group.
 TEST_F(TwoCellQuotaTest, CountsACellOfWhichOnlyOneNodeCouldReachOneOfTheOther) {
   run_for(3s);
-  const auto get_rank_key = [](NodeId node) { return mix_bits(node + 1ULL); };
-  std::vector<NodeId> writing_nodes;
-  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
-    if (std::ranges::count(cell_nodes_, node) == 0) writing_nodes.push_back(node);
-  }
-  std::erase(writing_nodes, std::ranges::max(writing_nodes, {}, get_rank_key));
+  std::vector<NodeId> writing_nodes = list_other_nodes();
+  std::erase(writing_nodes, find_last_keeper(writing_nodes));
   for (const NodeId node : writing_nodes) partition_cell_from(cluster_->get_node_process(node));
   partition_cell_from(cluster_->get_gateway_process(0));
   for (const NodeId node : cell_nodes_ | std::views::drop(1)) kill_node(node);
@@ -998,6 +1008,56 @@ TEST_F(IdleGatewayQuotaTest, CountsACellThatTookWritesWithoutAController) {
   stop_nodes_and_gateway();
   restart_with_other_cell();
   expect_refusal(try_available_write());
+}
+
+// Each cell runs with one gateway. The parameter tells whether a link remains between two nodes that are no keepers.
+class KnownIssuePartitionedQuota : public IdleGatewayQuotaTest, public testing::WithParamInterface<bool> {
+ protected:
+  void partition_cells() {
+    const std::vector<NodeId> other_nodes = list_other_nodes();
+    const std::pair link(find_last_keeper(cell_nodes_), find_last_keeper(other_nodes));
+    SimNetwork& network = cluster_->get_simulator().get_network();
+    std::vector<SimProcess*> side = {&cluster_->get_gateway_process(0)};
+    for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
+      side.push_back(&cluster_->get_controller_process(index));
+    for (SimProcess* process : side) partition_cell_from(*process);
+    for (const NodeId other : other_nodes) {
+      side.push_back(&cluster_->get_node_process(other));
+      for (const NodeId node : cell_nodes_) {
+        if (!GetParam() || std::pair(node, other) != link)
+          network.add_partition({&cluster_->get_node_process(node)}, {side.back()});
+      }
+    }
+    network.add_partition({&cluster_->get_gateway_process(1)}, side);
+  }
+
+  // The result of the first write that the second gateway accepts or refuses for its quota.
+  Status try_second_gateway() {
+    Status status;
+    for (int index = 0; index < 100; ++index) {
+      const RequestContext context{.tenant = tenant_, .deadline = cluster_->get_gateway_process(1).now() + 100ms};
+      status =
+          run_task(cluster_->get_gateway(1).get_objects().create_object(context, std::to_string(index), kSmallLayout))
+              .status();
+      if (status.ok() || absl::IsOutOfRange(status)) break;
+    }
+    return status;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Links, KnownIssuePartitionedQuota, testing::Bool());
+
+TEST_P(KnownIssuePartitionedQuota, CountsTheWritesOfTheOtherSide) {
+  run_for(3s);
+  partition_cells();
+  run_for(10s);
+  add_objects(100);
+  run_for(10s);
+  expect_refusal(try_available_write());
+  const Status status = try_second_gateway();
+  EXPECT_NONFATAL_FAILURE(expect_refusal(status), "OK");
+  cluster_->heal_partitions();
+  run_for(15s);
+  expect_refusal(try_second_gateway());
 }
 
 using KnownIssueTwoCellQuota = TwoCellQuotaTest;
