@@ -53,6 +53,14 @@ Not built: keeping the stripe's data until the commit, which would save the rest
 
 Of the 40 small seeds in 100001-100044, 8 broke a promise before, and 5 with the busy reply and a deadline without the floor. That is within noise.
 
+### Still open
+On c34ce924 seed 100994 breaks `saved` again, by another cause. One write of the run was committed, and then got no limit share for its reply by its deadline,
+while a node was paused. The tenant completed about 80% of its limit, with a burst of 100 ms over eight gateways. A write that has applied cannot be refused as busy.
+That is the known issue of `AWriteThatTheLimitDelaysGetsNoError`. How long it waited for the share, and why the share was short, is not traced.
+The seed held a few commits earlier, so whether it shows changes with any change of messages.
+
+Before that last commit, the 45 small seeds of 102001-102050 broke neither `saved` nor `limit`. At 3 in 1,000, that says little.
+
 ## The largest misses of `reservation`
 Not fixed. In seeds 100071, 100816 and 100383 (3,362, 1,111 and 801 requests) a tenant asks for more than its reservation, gets busy replies for a full queue, and then stops.
 While it asks, it gets at least its reservation. The ideal server has queued up to ten seconds of that, and goes on; our clients have used up their attempts.
