@@ -15,9 +15,13 @@ Nothing is pinned from the second row on. In every run that kept up, the tenants
 | | 2 | 35-58 | 596 | 382 ms | 649 ms | `reservation` by 1% |
 | **By the idle cores; on a saturated machine by what the threads obtain, up to two** | 32 | 53 | 596 | 182 ms | 619 ms | None |
 | | 32 | 33-49 | 596 | 198 ms | 569 ms | None |
+| | 32 | 39, rising to 84 | 596 | 187 ms | 615 ms | None |
+| | 2, with two spinning programs | 84, falling to 45 | 302 | 506 ms | 1,136 ms | None |
 | | 2 | 234, falling to 53 | 302 | 575 ms | 1,266 ms | None |
 | | 2 | 40 | 302 | 496 ms | 1,242 ms | None |
 | | 32 | 82, rising to 234 | 596 | Requests failed | Requests failed | `answered`, `reservation`, `repair_floor`, `degraded` |
+
+No idle machine was available. The scenarios for 16 and 32 idle cores, of 9,000 and 18,600 requests/s, ran only in the simulator, and broke no promise.
 
 **Wrong guess.** I took the share that spinning threads obtain for CPU time that the cluster can use. But on a saturated machine each message also waits for a time slice,
 and a request passes several processes. The third row had 3.5 cores by that measure, used 1.8, and had a median of 85 ms on disks of 4.4 ms. Slower disks make those waits small beside an I/O.

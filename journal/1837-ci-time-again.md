@@ -16,6 +16,7 @@ The figures are CPU seconds for every 80th of the 803 source files, one run each
 
 clang-tidy 19 matches its checks against Abseil, GoogleTest and the standard library in every file, and discards what it finds there. The plugin narrows the
 traversal to the project's own declarations, headers included. It costs two more packages, of 71 MB, and 10 s of compilation.
+All linters on 821 files then took 3,960 s of CPU time. The savings in wall-clock time are extrapolated, not measured.
 
 **It drops no check.** With the disabled checks, three more families and a wrong naming rule turned on, four files gave 4,991 diagnostics of 31 checks. They were
 identical with and without the plugin. By construction, a check that compares our declarations with those of a library no longer sees the latter:
