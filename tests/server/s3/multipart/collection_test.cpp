@@ -329,6 +329,24 @@ TEST_F(KnownIssueCollection, PartsOfAReplacedObjectStopCountingWhileTheGroupOfTh
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sum_part_bytes(), 0), "sum_part_bytes");
 }
 
+using KnownIssueUnflaggedParts = CollectionTest;
+
+// As `AnotherGatewayCollectsAReplacedObjectWhoseEntryWasUnavailable`, but the tenant gets its quota only later.
+TEST_F(KnownIssueUnflaggedParts, StopCountingOrGetAFlagOnceTheTenantHasAQuota) {
+  ASSERT_EQ(get_outcome(completion), "200");
+  const Bytes entry_key = "g" + upload.substr(upload.find('=') + 1);
+  const auto no_fault = std::exchange(store.get_fault, [&](Step /*step*/, const Bytes& key) {
+    return key == entry_key ? absl::UnavailableError("a group has no quorum") : absl::OkStatus();
+  });
+  ASSERT_EQ(get_outcome({"PUT", "/bucket/key"}), "200");
+  restart_gateway(0);
+  store.has_quotas = true;
+  store.get_fault = no_fault;
+  simulator.run_for(5min);
+  const std::int64_t unflagged_bytes = count_keys("g?") + count_keys("g!") > 0 ? 0 : sum_part_bytes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unflagged_bytes, 0), "unflagged_bytes");
+}
+
 TEST_F(CollectionTest, AnUnfinalizedClusterCollectsWithoutEntries) {
   store.is_finalized = false;
   ASSERT_EQ(get_outcome({"DELETE", upload}), "204");
