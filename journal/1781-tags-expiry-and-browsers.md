@@ -22,7 +22,7 @@ Two hazards were found by reading, and have tests:
 - A completion takes a later conditional write of an unconditional manifest for a later completion, and succeeds without effect. New tags would have looked like one, so they remove that mark.
 - An anonymous read can wait for admission while its bucket becomes private. It checks the bucket again before its response, also for an error.
 
-## What remains
+## What remained after the first version
 - Expiry and the new configurations are not in the fault campaign, and have no model. Their fault tests run on the in-memory store.
 - A pass deletes one object at a time, in the tenant's default class. Its rate was not measured.
 - On nine real nodes, Chromium made a cross-origin presigned PUT and a form upload of 9 MB, and was refused by a bucket without CORS rules. Public reads have run only on the in-memory store.
@@ -41,3 +41,46 @@ The first version, 2744ee65, predated traffic classes. Reading it again for the 
 | A form sent to `/acme:acme:secret` was checked against the bucket `acme:secret`, and stored in `secret`. That passed a policy with `starts-with`. | A form's bucket may have no colon. |
 | A signed request with `Origin` caused a free lookup before its admission, without a bound. | 64 lookups per tenant and lease. |
 | Sixteen unsigned requests for invented names in each 250 ms blocked all of a tenant's preflights and public reads. | Buckets that allowed access within the last minute have their own bound. |
+
+## Expiry under faults
+`fault_campaign --part configurations` races passes with overwrites and changes of tags, and probes every gateway after each change of an ACL or of CORS rules. Seeds 1-200 pass.
+Its first version stored the rules every 50 ms, which ended each pass before it could race, and so it missed a planted unconditional delete in all of eight seeds. With a pass every 100-700 ms, all eight catch it.
+They also catch a change of access that does not wait for the caches. Two early failures were the test's own: it waited for `healthy` after a node was lost for good, and it left a gateway's clock skewed, so that every signature was refused.
+Forms are not in the campaign, since they become a PutObject. Expiry has no model.
+
+## Speed
+These are from nine real nodes and two gateways, on one machine whose 32 cores had a load of 60-150. A request's figure is the median of five, through boto3 or requests.
+
+| Operation | Small | Large |
+|---|---|---|
+| PUT, for comparison: 4 KiB and 64 MiB | 15 ms | 418 ms |
+| A form | 15 ms | 348 ms |
+| A signed GET | 6 ms | 263 ms |
+| An anonymous GET, whose class has a limit | 12 ms | 260 ms |
+| PutObjectTagging | 33 ms | 676 ms, or 34 ms for 100 MB in parts |
+| GetObjectTagging | 5 ms | 5 ms |
+| PutBucketTagging: 1 and 50 tags | 14 ms | 17 ms |
+| PutBucketLifecycleConfiguration: 1 and 100 rules | 14 ms | 29 ms |
+| PutBucketCors: 1 and 100 rules | 294 ms | 295 ms |
+| A preflight | 3 ms | 2 ms |
+| Expiry of 100 and 5,000 objects, one at a time (one run) | 2.4 s | 95 s |
+| The same, 16 at a time (one run) | 0.5 s | 12 s |
+
+One delete at a time was 53 objects a second, which a modest writer outruns. The price of 16 is that as many deletes can follow rules that have just been replaced.
+A test with more objects then showed that one failed delete stopped a pass for at least half an hour, so a pass now retries its page.
+
+## Other clients
+With ceph/s3-tests, 320 of 530 tests pass, and the manual has them by feature. Of those for tags, expiry, CORS and forms, 67 of 87 pass. Two mismatches were fixed, which gained 19 tests in all:
+an upload with the ACL `public-read` is accepted in a public bucket, and a form's checksum needs no condition. The target of 90% for every feature is missed. These bound it:
+
+| Mismatch | Tests | Why it stays |
+|---|---|---|
+| The test needs a feature that gets 501, such as object ACLs, anonymous writes or rules for versions | 169 | Accepting the request would promise what tierq does not do. |
+| An unsigned request names no tenant | 8 | Bucket names are per tenant. The two of CORS pass with the tenant in the path. |
+| `x-amz-expiration` | 3 | Every GET and PUT would need its bucket's rules, which is a further lookup or cache on the fastest path. |
+
+Chromium 156 made a cross-origin PUT and form upload of 9 MB and an anonymous read, and was refused by a bucket without rules. A form with a progress listener failed at first: the browser then sends a preflight,
+and the form's URL names no tenant. It works with `/TENANT:BUCKET`.
+
+restic 0.14 backed up, pruned, checked and restored 100 MB. The Distribution registry 2.8 stored and returned an image of that size. The aws CLI's Common Runtime client (awscrt 0.36) copied 100 MB and an empty object both ways.
+DuckDB was not run, because it refused the unsigned `httpfs` extension that was at hand. pyarrow was not available.

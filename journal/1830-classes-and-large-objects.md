@@ -19,7 +19,8 @@ apply a condition or an exemption to a tail stripe, which is worse than a wrong 
 | Writes | 999 units/s | Within 10% of 200, and the `limit` check passes |
 | Reads | 1,001 units/s | The same |
 
-`TrafficClass.LimitsEveryStripeOfAnObject` has these runs. Small reads beside such a batch were isolated before too, because they had their own class.
+`TrafficClass.LimitsEveryStripeOfAnObject` has these runs. On real processes, the upload now takes 45 s.
+Small reads beside such a batch were isolated before too, because they had their own class.
 
 ## What else the classes of a tenant share
 With that fixed, a flood of one class was run beside another class's requests, on nine real nodes on one busy machine. The tenant's limit was 600, and the class `anonymous` had 100.

@@ -171,6 +171,22 @@ TEST_F(BrowserTest, AFormStoresItsFile) {
   }
 }
 
+// A form is parsed before its signature is checked.
+TEST_F(BrowserTest, ATruncatedOrCorruptFormIsAClientError) {
+  const Call form = make_form({}, "data");
+  for (std::size_t offset = 0; offset < form.body.size(); ++offset) {
+    Call truncated = form;
+    truncated.body.resize(offset);
+    const int status = run_call(truncated).status;
+    EXPECT_EQ(status / 100, offset < form.body.rfind("--\r\n") ? 4 : 2) << offset;
+    for (const char byte : {'\0', '\r', '"', ';', '=', '\xff'}) {
+      Call corrupt = form;
+      corrupt.body[offset] = byte;
+      EXPECT_LT(run_call(corrupt).status, 500) << offset;
+    }
+  }
+}
+
 TEST_F(BrowserTest, AFieldAfterTheFileIsNeverStored) {
   const std::string submit = "--Boundary\r\nContent-Disposition: form-data; name=\"submit\"\r\n\r\nGo\r\n";
   ASSERT_EQ(get_outcome(make_form({}, "data", "", submit)), "204");
