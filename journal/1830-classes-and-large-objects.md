@@ -44,3 +44,6 @@ Reading the other budgets found the same in listings: a tenant's 64 pending list
 | One account for the anonymous reads of all tenants | Rejected. One tenant's public bucket could stop another's. |
 
 So the signed classes of a tenant still share its memory, which is a known issue.
+
+Twenty seeds of `qos_campaign --classes` whose scenarios have 4 MiB objects give the same verdicts before and after the first fix, with five broken in both.
+One figure was not traced: with a class at its limit of 50 as the only load, the record of service showed 94% of the reservation served. A stripe write is 4% of such a window.
