@@ -2,6 +2,7 @@
 
 #include <tuple>
 
+#include "runtime/concurrent_loop.h"
 #include "server/node/catch_up/source_count.h"
 #include "server/node/startup/volume_fixture.h"
 #include "storage/campaign/operator_mistakes.h"
@@ -61,15 +62,20 @@ class LastWriteTest : public VolumeFixture, public testing::WithParamInterface<s
     config_.gateway_count = 2;
   }
 
-  // Saves snapshots of all nodes, writes a new key through gateway 0, and stops the nodes after `delay`.
-  void stop_nodes_after_write(Duration delay) {
+  static Bytes get_new_key(std::size_t index) { return index == 0 ? "new" : "new-" + std::to_string(index); }
+
+  // Saves snapshots of all nodes, writes `key_count` new keys through gateway 0, and stops the nodes after `delay`.
+  void stop_nodes_after_write(Duration delay, CrashKind kind = CrashKind::kPowerLoss, std::size_t key_count = 1) {
     start_nodes(kGroupSize);
     for (NodeId node = 0; node < kGroupSize; ++node) cluster_->save_disk_snapshot(node);
-    const auto writer = run_task(get_objects().create_object(make_context(), "new", Layout::for_size(1))).value();
-    expect_ok(run_task(writer->write_stripe(0, "x", get_deadline())));
-    expect_ok(run_task(writer->commit({}, get_deadline())));
+    for (std::size_t index = 0; index < key_count; ++index) {
+      const auto writer =
+          run_task(get_objects().create_object(make_context(), get_new_key(index), Layout::for_size(1))).value();
+      expect_ok(run_task(writer->write_stripe(0, "x", get_deadline())));
+      expect_ok(run_task(writer->commit({}, get_deadline())));
+    }
     if (delay > 0s) run_for(delay);
-    for (NodeId node = 0; node < kGroupSize; ++node) kill_node(node, CrashKind::kPowerLoss);
+    for (NodeId node = 0; node < kGroupSize; ++node) kill_node(node, kind);
   }
 
   void start_snapshots(NodeId snapshot_count = kSnapshotCount) {
@@ -84,11 +90,14 @@ class LastWriteTest : public VolumeFixture, public testing::WithParamInterface<s
 
   void restart_writer() { expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0))); }
 
-  void expect_record(std::size_t gateway_index) {
+  Task<Status> look_up_new_key(std::size_t gateway_index, std::size_t key_index) {
     RequestContext context = make_context();
     context.deadline = cluster_->get_gateway_process(gateway_index).now() + 10s;
-    expect_ok(run_task(cluster_->get_gateway(gateway_index).get_objects().head_object(context, "new")).status());
+    ObjectService& objects = cluster_->get_gateway(gateway_index).get_objects();
+    co_return (co_await objects.head_object(context, get_new_key(key_index))).status();
   }
+
+  void expect_record(std::size_t gateway_index) { expect_ok(run_task(look_up_new_key(gateway_index, 0))); }
 };
 
 INSTANTIATE_TEST_SUITE_P(, LastWriteTest, testing::Values(kPreviousFormatVersion, kCurrentFormatVersion),
@@ -102,19 +111,25 @@ TEST_P(LastWriteTest, ARunningGatewayReadsItsWrite) {
   expect_record(0);
 }
 
+// After a power loss, the wait for the earlier processes' leases would give the replay time without `kReplayDelay`.
 TEST_P(LastWriteTest, AnotherGatewayReadsTheWriteOfARunningOneAfterAllVolumesWereRolledBack) {
-  stop_nodes_after_write(/*delay=*/0s);
+  stop_nodes_after_write(/*delay=*/0s, CrashKind::kKill);
   start_snapshots(kGroupSize);
   expect_record(1);
 }
 
-TEST_P(LastWriteTest, AGatewayThatWasPausedDuringTheRollbackReadsItsWrite) {
-  stop_nodes_after_write(/*delay=*/0s);
-  cluster_->pause_process(cluster_->get_gateway_process(0));
+// The groups serve before the pause ends, and the replay takes several rounds, so only the read barrier orders the
+// lookups after it.
+TEST_P(LastWriteTest, AGatewayThatWasPausedDuringTheRollbackReadsItsWrites) {
+  constexpr std::size_t kNewKeyCount = 40;
+  stop_nodes_after_write(/*delay=*/0s, CrashKind::kPowerLoss, kNewKeyCount);
+  SimProcess& process = cluster_->get_gateway_process(0);
+  cluster_->pause_process(process);
   start_snapshots(kGroupSize);
-  run_for(3s);
-  cluster_->resume_process(cluster_->get_gateway_process(0));
-  expect_record(0);
+  run_for(8s);
+  cluster_->resume_process(process);
+  expect_ok(run_task(run_concurrently(process, kNewKeyCount, kNewKeyCount,
+                                      [this](std::size_t index) { return look_up_new_key(0, index); })));
 }
 
 TEST_P(LastWriteTest, AThreadReadsTheWriteOfAnotherThatHasNotSeenTheRestart) {
