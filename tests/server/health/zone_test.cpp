@@ -196,5 +196,20 @@ TEST_F(KnownIssueZone, TwoMembersMayRestartTogetherBeforeTheTemporaryOneVotes) {
   expect_whole();
 }
 
+// The six other members store the record unconfirmed, and a read needs it on seven.
+TEST_F(KnownIssueZone, AKeyIsReadableAfterTheOutageHasInterruptedItsWrite) {
+  start_cluster();
+  const std::unique_ptr<ObjectWriter> writer = write_without_commit(0);
+  kill_zone(0);
+  EXPECT_FALSE(run_task(writer->commit({}, cluster_->get_gateway_process(0).now() + 100ms)).ok());
+  const auto look_up_key = [&](Duration timeout) {
+    RequestContext context = make_context();
+    context.deadline = cluster_->get_gateway_process(0).now() + timeout;
+    return run_task(get_objects().head_object(context, campaign::RegisterClient::get_key_name(0))).status();
+  };
+  EXPECT_NONFATAL_FAILURE(expect_ok(look_up_key(2s)), "only 6 of the 7 required members");
+  expect_ok(look_up_key(10s));
+}
+
 }  // namespace
 }  // namespace tierq

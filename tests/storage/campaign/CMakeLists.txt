@@ -53,7 +53,15 @@ foreach(part quotas parts garbage partitions)
   set_tests_properties(FaultCampaign.${part} PROPERTIES LABELS campaign)
 endforeach()
 
-# A node that has missed `recover --lost` is still refused 120 s after the partition has healed.
+# A group has two survivors after `recover --lost`, so no majority of it confirms the recovery. The nodes that have
+# missed it, and that hold the group's records, are still refused 120 s after the partition has healed.
 add_test(NAME KnownIssueMissedRecovery.partitions_seed_485 COMMAND fault_campaign --first-seed 485 --part partitions)
 set_tests_properties(KnownIssueMissedRecovery.partitions_seed_485
                      PROPERTIES LABELS campaign PASS_REGULAR_EXPRESSION "node-0 is down in the map")
+
+# All groups have served without the copy's volume, but the restart of their nodes makes the leader forget that.
+foreach(seed 587 1564)
+  add_test(NAME KnownIssueCopiedVolume.forks_seed_${seed} COMMAND fault_campaign --first-seed ${seed} --part forks)
+  set_tests_properties(KnownIssueCopiedVolume.forks_seed_${seed}
+                       PROPERTIES LABELS campaign PASS_REGULAR_EXPRESSION "status beside foreign volumes: .* rolled back")
+endforeach()
