@@ -15,6 +15,7 @@ diagram, and many pages gave rules without the problem that they solve. "Window"
 ## What left the manual
 
 - The results of the independent check at baf950d. [497](497-check-of-0.5.0.md) has them.
+- The scheduler's own table of known failures. Its cases are rows of the known issues now.
 - Tuning constants that no rule's reason depends on, such as poll intervals and cache sizes. The code has each beside its comment.
 - One figure that no other entry has. All gateways together send a sequencer one report per 40 µs, and a thread may run four reports ahead of its part. With 1,200 gateway threads the
   stripe-read p99 was 4.2 ms, against 3.2 ms with 8 (simulator, 12 nodes at 60% load, `tests/scheduling/scenarios/reservations/gateway-threads.toml`).
@@ -25,4 +26,6 @@ diagram, and many pages gave rules without the problem that they solve. "Window"
 |---|---|
 | "No request waits for a controller" | Without a leader, a group with five or six members serves no read, because the membership leases end. |
 | "`tests/` mirrors `src/`" | Only at the top level. There is no `tests/server/gateway`. |
+| A hung device takes its node down after 5 s | Only if it holds the index. Otherwise one disk fails, after 10 s. Likewise, only a failed sync of the index fails all disks. |
+| Large writes can pass a limit by under 1% | `LimitScenario.StripesThatFinishOutOfOrderCountAtTheirOwnPrices` requires that they do not. |
 | "Both [runtimes] model the disks" | A disk can be a device in both. |
