@@ -54,8 +54,8 @@ Status check_expected_owner(const Request& request, std::string_view tenant_name
 
 // Objects have no ACLs, so public-read is accepted only where the bucket provides it.
 Task<Status> check_public_object_acl(Operation& operation) {
-  const auto access =
-      co_await operation.access.find_access(operation.identity.tenant, operation.get_name().bucket, /*is_signed=*/true);
+  const auto access = co_await operation.access.find_access(operation.identity.tenant, operation.get_name().bucket,
+                                                            /*is_signed=*/true, operation.store.make_deadline());
   if (!access.ok() || (*access)->is_public) co_return access.status();
   co_return make_error(kNotImplemented, "objects have no ACLs, so public-read is accepted only in a public bucket");
 }
@@ -95,7 +95,8 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
   Result<Request> request = Request::parse(exchange.get_request(), domains_);
   if (!request.ok()) co_return request.status();
   if (request->get_head().method == "OPTIONS") {
-    const Status status = co_await check_preflight(*request, authenticator_, access_, heartbeat.get_common_head());
+    const Status status = co_await check_preflight(*request, authenticator_, access_, heartbeat.get_common_head(),
+                                                   exchange.get_arrival_time());
     co_return status.ok() ? co_await send_response(exchange, heartbeat, {}, wait, request_id) : status;
   }
   const auto form = is_form_upload(*request) ? std::make_unique<FormUpload>(exchange) : nullptr;
@@ -126,8 +127,8 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
   if (cpu_account != identity->tenant) exchange.set_cpu_account(cpu_account);
   if (Status status = check_expected_owner(*request, identity->tenant_name); !status.ok()) co_return status;
   if (form || request->find_field("origin")) {
-    const Status status =
-        co_await prepare_browser_request(*request, *identity, form.get(), heartbeat.get_common_head());
+    const Status status = co_await prepare_browser_request(*request, *identity, form.get(), heartbeat.get_common_head(),
+                                                           options->deadline);
     if (!status.ok()) co_return status;
   }
   const Result<OperationHandler*> handler = route_request(*request);
@@ -150,9 +151,6 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
   if (!request->find_field("x-amz-tagging").value_or("").empty()) {
     if (Status status = check_upgrade_finalized(operation.store, "tags"); !status.ok()) co_return status;
   }
-  if (!request->get_name().key.empty() && request->find_field("x-amz-acl") == kPublicReadAcl) {
-    if (Status status = co_await check_public_object_acl(operation); !status.ok()) co_return status;
-  }
   operation.store.set_options(*options);
   operation.store.set_traffic_class(identity->traffic_class);
   // Anyone can start downloads, which hold their buffers while they wait for the class's limit.
@@ -165,6 +163,9 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
   operation.store.set_cancellation(exchange.get_cancellation());
   if (is_part_of_transfer(*request)) operation.store.set_transfer_part();
   if (request->get_head().method == "GET") operation.store.start_read_timeout();
+  if (!request->get_name().key.empty() && request->find_field("x-amz-acl") == kPublicReadAcl) {
+    if (Status status = co_await check_public_object_acl(operation); !status.ok()) co_return status;
+  }
   Result<Response> response =
       co_await (is_anonymous ? run_anonymous_operation(operation, *handler) : (*handler)(operation));
   if (!response.ok()) co_return response.status();
@@ -175,10 +176,10 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
 }
 
 Task<Status> Service::prepare_browser_request(Request& request, const Identity& identity, FormUpload* form,
-                                              http::ResponseHead& common_head) {
+                                              http::ResponseHead& common_head, TimePoint deadline) {
   if (request.find_field("origin")) {
-    const auto access =
-        co_await access_.find_access(identity.tenant, request.get_name().bucket, form != nullptr || is_signed(request));
+    const auto access = co_await access_.find_access(identity.tenant, request.get_name().bucket,
+                                                     form != nullptr || is_signed(request), deadline);
     if (!access.ok()) co_return access.status();
     add_cors_fields(common_head, (*access)->cors_rules, request);
   }

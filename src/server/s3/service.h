@@ -46,7 +46,7 @@ class Service final : public http::Handler {
 
   // Adds the CORS fields to `common_head`. Unless `form` is null, it replaces `request` by the form's PutObject.
   Task<Status> prepare_browser_request(Request& request, const Identity& identity, FormUpload* form,
-                                       http::ResponseHead& common_head);
+                                       http::ResponseHead& common_head, TimePoint deadline);
   Task<Status> send_response(http::Exchange& exchange, ResponseHeartbeat& heartbeat, Response response,
                              const RequestWait& wait, std::string_view request_id);
 

@@ -38,13 +38,13 @@ Result<Identity> AccessCache::make_anonymous_identity(std::string_view tenant_na
 }
 
 Task<Result<std::shared_ptr<const BucketAccess>>> AccessCache::find_access(TenantId tenant, std::string bucket,
-                                                                           bool is_signed) {
-  return join_lookup(tenant, std::move(bucket), is_signed ? LookupKind::kExpected : LookupKind::kUnknown);
+                                                                           bool is_signed, TimePoint deadline) {
+  return join_lookup(tenant, std::move(bucket), is_signed ? LookupKind::kExpected : LookupKind::kUnknown, deadline);
 }
 
 // A lookup's lease may outlast its bucket, and the next bucket of that name is private.
 Task<Result<bool>> AccessCache::check_bucket_public(const TenantStore& store, std::string bucket) {
-  const auto access = co_await join_lookup(store.get_tenant(), bucket, LookupKind::kAdmitted);
+  const auto access = co_await join_lookup(store.get_tenant(), bucket, LookupKind::kAdmitted, store.make_deadline());
   if (!access.ok()) co_return convert_busy_to_unavailable(access.status());
   if (!(*access)->is_public) co_return false;
   TenantStore check_store = store.make_check_store();
@@ -83,7 +83,7 @@ Status AccessCache::start_lookup(TenantId tenant, const std::string& bucket, Loo
 }
 
 Task<Result<std::shared_ptr<const BucketAccess>>> AccessCache::join_lookup(TenantId tenant, std::string bucket,
-                                                                           LookupKind kind) {
+                                                                           LookupKind kind, TimePoint deadline) {
   const auto& lookups = lookups_[tenant];
   if (const auto entry = lookups.find(bucket); entry == lookups.end() || !has_valid_lease(*entry->second)) {
     if (Status status = start_lookup(tenant, bucket, kind); !status.ok()) co_return status;
@@ -92,8 +92,9 @@ Task<Result<std::shared_ptr<const BucketAccess>>> AccessCache::join_lookup(Tenan
   if (!lookup->result) {
     const auto signal = std::make_shared<Signal>(runtime_);
     lookup->waiters.push_back(signal);
-    co_await signal->wait();
+    co_await signal->wait_until(deadline);
   }
+  if (!lookup->result) co_return absl::DeadlineExceededError("the lookup of the bucket's ACL and CORS rules timed out");
   if (!lookup->result->ok()) co_return lookup->result->status();
   co_return std::shared_ptr<const BucketAccess>(lookup, &lookup->result->value());
 }

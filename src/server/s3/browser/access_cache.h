@@ -27,8 +27,9 @@ class AccessCache {
       : runtime_(runtime), objects_(objects), buckets_(buckets), find_tenant_(std::move(find_tenant)) {}
 
   // The result includes every change of a configuration that was acknowledged before the call, but its bucket may have
-  // been deleted. It is never null.
-  Task<Result<std::shared_ptr<const BucketAccess>>> find_access(TenantId tenant, std::string bucket, bool is_signed);
+  // been deleted. It is never null. Fails with kDeadlineExceeded at `deadline`.
+  Task<Result<std::shared_ptr<const BucketAccess>>> find_access(TenantId tenant, std::string bucket, bool is_signed,
+                                                                TimePoint deadline);
 
   // Whether the current bucket with this name is public. For a request that has been admitted. It never fails as busy.
   Task<Result<bool>> check_bucket_public(const TenantStore& store, std::string bucket);
@@ -54,7 +55,8 @@ class AccessCache {
     std::vector<std::weak_ptr<Signal>> waiters;
   };
 
-  Task<Result<std::shared_ptr<const BucketAccess>>> join_lookup(TenantId tenant, std::string bucket, LookupKind kind);
+  Task<Result<std::shared_ptr<const BucketAccess>>> join_lookup(TenantId tenant, std::string bucket, LookupKind kind,
+                                                                TimePoint deadline);
   Status start_lookup(TenantId tenant, const std::string& bucket, LookupKind kind);
   [[nodiscard]] bool has_valid_lease(const Lookup& lookup) const;
   [[nodiscard]] bool has_recently_allowed_access(const Lookup& lookup) const;

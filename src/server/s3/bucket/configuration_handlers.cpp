@@ -48,8 +48,13 @@ Task<Status> write_configuration(Operation& operation, ConfigurationType type, B
     if (type.kind == ConfigurationKind::kLifecycle)
       operation.lifecycle.schedule_pass(store.get_tenant(), *key, (*writer)->get_version());
   }
+  if (!type.is_cached) co_return absl::OkStatus();
   // The excess allows for clocks that run at different rates.
-  if (type.is_cached) co_await sleep_for(store.get_runtime(), kBucketLeaseDuration * 11 / 10);
+  const TimePoint cache_expiry = store.get_runtime().now() + (kBucketLeaseDuration * 11 / 10);
+  if (cache_expiry > store.make_deadline())
+    co_return absl::DeadlineExceededError(
+        fmt::format("gateways may use the earlier {} until after the request's deadline", type.name));
+  co_await sleep_until(store.get_runtime(), cache_expiry);
   co_return absl::OkStatus();
 }
 

@@ -161,6 +161,43 @@ TEST_F(BrowserTest, ADelayedAnonymousReadSeesNoObjectOfThePrivateBucket) {
   EXPECT_EQ(outcomes.back(), "AccessDenied");
 }
 
+TEST_F(BrowserTest, ADelayedAnonymousReadOfAPartBeginsNoResponseOfThePrivateBucket) {
+  make_bucket_public();
+  upload_multipart_object("/bucket/key", {"data"});
+  const Call read = make_unsigned_call("GET", "/first:bucket/key");
+  ASSERT_EQ(run_call(read).body, "data");
+  store.get_delay = [](Step step, const Bytes& key) {
+    return step == Step::kRead && key.starts_with('p') ? 2000ms : 1ms;
+  };
+  start_call(read, 1);
+  start_call(make_unsigned_call("GET", "/first:bucket/key?partNumber=1"), 1);
+  simulator.run_for(100ms);
+  ASSERT_EQ(put_acl("private"), "200");
+  simulator.run_for(5s);
+  EXPECT_THAT(outcomes, testing::ElementsAre("AccessDenied", "AccessDenied"));
+}
+
+TEST_F(BrowserTest, ASlowLookupOfTheBucketsAccessEndsAtTheRequestsDeadline) {
+  make_bucket_public();
+  store.get_delay = [](Step /*step*/, const Bytes& key) { return key.starts_with('c') ? 2000ms : 1ms; };
+  const Fields preflight{{"origin", "https://example.org"}, {"access-control-request-method", "GET"}};
+  for (Call call : {Call{"GET", "/bucket/key", "", {{"origin", "https://example.org"}}},
+                    Call{"PUT", "/bucket/key", "", {{"x-amz-acl", "public-read"}}}, Call{"GET", "/bucket?acl="},
+                    make_unsigned_call("GET", "/first:bucket/key"),
+                    make_unsigned_call("OPTIONS", "/first:bucket/key", preflight)}) {
+    call.fields["x-tierq-timeout-ms"] = "500";
+    const TimePoint start_time = runtime.now();
+    EXPECT_EQ(get_outcome(call), "ServiceUnavailable") << call.method << call.target;
+    EXPECT_LE(runtime.now() - start_time, 501ms) << call.method << call.target;
+  }
+}
+
+TEST_F(BrowserTest, AChangeOfAccessFailsIfItsDeadlinePrecedesTheExpiryOfTheCaches) {
+  const TimePoint start_time = runtime.now();
+  EXPECT_EQ(get_outcome({"PUT", "/bucket?cors=", kCorsBody, {{"x-tierq-timeout-ms", "100"}}}), "ServiceUnavailable");
+  EXPECT_LE(runtime.now() - start_time, 101ms);
+}
+
 TEST_F(BrowserTest, AFormStoresItsFile) {
   for (const std::size_t size : {std::uint64_t{0}, std::uint64_t{100'000}, (5 * kMiB) + 1}) {
     const Bytes file = make_random_bytes(size);
