@@ -656,6 +656,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1781](1781-tags-expiry-and-browsers.md) Tags, expiry and browsers
 - [1825](1825-errors-with-one-node-down.md) Errors with one node down, and a limit that was kept
 - [1830](1830-classes-and-large-objects.md) Classes and large objects
+- [1831](1831-faults-in-expiry-and-public-reads.md) Faults in expiry and public reads, found before the release
 - [1835](1835-sizing-the-demo.md) Sizing the demo to the available CPU time
 - [1836](1836-drain-beside-lost-objects.md) A drain beside lost objects flapped, and could wait for ever
 - [1837](1837-ci-time-again.md) The time that CI takes, again

@@ -11,6 +11,9 @@
 namespace tierq::s3 {
 namespace {
 
+// The longest lifetime of a presigned URL of SigV4, plus the allowed skew of the signer's clock.
+constexpr Duration kMaxUndatedUploadLifetime = (7 * 24h) + 15min;
+
 // The query parameters that SigV2 signs, beside the "response-" overrides.
 constexpr auto kSubresources =
     std::to_array<std::string_view>({"acl", "cors", "delete", "lifecycle", "location", "logging", "notification",
@@ -57,6 +60,13 @@ std::string get_canonical_query(const Request& request) {
 
 }  // namespace
 
+Status check_undated_upload_lifetime(std::uint64_t expiry_second, WallTime now) {
+  if (std::cmp_less_equal(expiry_second, (now + kMaxUndatedUploadLifetime).time_since_epoch() / 1s))
+    return absl::OkStatus();
+  return make_error(kAccessDenied, "an upload without a signed date must expire within 7 days of the server time, " +
+                                       http::format_date(now));
+}
+
 Result<SignatureV2> parse_signature_v2(const Request& request, WallTime now) {
   if (auto authorization = request.find_field("authorization")) {
     http::consume_token(*authorization, ' ');
@@ -75,8 +85,10 @@ Result<SignatureV2> parse_signature_v2(const Request& request, WallTime now) {
                            request.find_parameter("Signature").value_or(""),
                            request.find_parameter("Expires").value_or("")};
   const auto second = std::chrono::floor<std::chrono::seconds>(now).time_since_epoch().count();
-  if (std::cmp_greater_equal(second, http::parse_unsigned(result.time).value_or(0))) {
-    return make_error(kAccessDenied, "Request has expired");
+  const std::uint64_t expiry_second = http::parse_unsigned(result.time).value_or(0);
+  if (std::cmp_greater_equal(second, expiry_second)) return make_error(kAccessDenied, "Request has expired");
+  if (request.get_head().method == "PUT" || request.get_head().method == "POST") {
+    if (Status status = check_undated_upload_lifetime(expiry_second, now); !status.ok()) return status;
   }
   return result;
 }

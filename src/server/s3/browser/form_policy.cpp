@@ -8,6 +8,8 @@
 #include <set>
 
 #include "net/http/text.h"
+#include "server/s3/auth/signature_v2.h"
+#include "server/s3/auth/signature_v4.h"
 #include "server/s3/request/digest.h"
 #include "server/s3/request/error.h"
 
@@ -74,6 +76,18 @@ class ConditionChecker {
   SizeRange sizes_;
 };
 
+// The object gets `now` as its date, from which lifecycle rules count. So `now` must not be far behind the signer's
+// clock.
+Status check_clock_not_behind(const FormFields& fields, absl::Time expiration, WallTime now) {
+  absl::Time date;
+  if (!absl::ParseTime("%E4Y%m%dT%H%M%SZ", std::string(get_form_field(fields, "x-amz-date")), &date, nullptr) ||
+      date == absl::InfinitePast() || date == absl::InfiniteFuture())
+    return check_undated_upload_lifetime(static_cast<std::uint64_t>(absl::ToUnixSeconds(expiration)), now);
+  const std::chrono::sys_seconds signing_time{absl::ToChronoSeconds(date - absl::UnixEpoch())};
+  return signing_time > std::chrono::floor<std::chrono::seconds>(now) ? check_clock_skew(signing_time, now)
+                                                                      : absl::OkStatus();
+}
+
 }  // namespace
 
 std::string_view get_form_field(const FormFields& fields, const std::string& name) {
@@ -93,6 +107,7 @@ Result<SizeRange> check_form_policy(const FormFields& fields, WallTime now) {
   }
   if (expiration <= absl::FromUnixNanos(now.time_since_epoch().count()))
     return make_error(kAccessDenied, "the policy has expired");
+  if (Status status = check_clock_not_behind(fields, expiration, now); !status.ok()) return status;
   ConditionChecker checker(fields);
   for (const json& condition : policy["conditions"]) {
     if (Status status = checker.check_condition(condition); !status.ok()) return status;

@@ -86,6 +86,18 @@ Status parse_rule_element(pugi::xml_node element, LifecycleRule& rule) {
   return reject_element(child);
 }
 
+bool is_valid_xml_text(std::string_view text) {
+  return validate_key(text).ok() && encode_unless_valid_xml(text) == text;
+}
+
+// A response that returns the rule must be valid XML 1.0.
+bool has_valid_text(const LifecycleRule& rule) {
+  return is_valid_xml_text(rule.id) && is_valid_xml_text(rule.prefix) &&
+         std::ranges::all_of(rule.tags, [](const Parameter& tag) {
+           return is_valid_xml_text(tag.name) && is_valid_xml_text(tag.value);
+         });
+}
+
 Result<LifecycleRule> parse_rule(pugi::xml_node element) {
   if (std::string_view(element.name()) != "Rule") return reject_element(element);
   const std::string_view state = element.child_value("Status");
@@ -99,6 +111,9 @@ Result<LifecycleRule> parse_rule(pugi::xml_node element) {
   }
   if (rule.id.size() > kMaxIdSize)
     return make_error(kInvalidArgument, fmt::format("a rule's ID exceeds {} bytes", kMaxIdSize));
+  if (!has_valid_text(rule))
+    return make_error(kInvalidArgument,
+                      "a rule's ID, Prefix and Tag must be UTF-8 of at most 1024 bytes without control characters");
   if (!rule.expiration_days && !rule.expiration_date && !rule.abort_days)
     return make_error(kInvalidRequest, "a Rule needs Expiration or AbortIncompleteMultipartUpload");
   if (rule.abort_days && (!rule.tags.empty() || rule.size_greater_than || rule.size_less_than))

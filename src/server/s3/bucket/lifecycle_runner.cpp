@@ -1,5 +1,6 @@
 #include "server/s3/bucket/lifecycle_runner.h"
 
+#include "server/s3/multipart/manifest_verifier.h"
 #include "server/s3/multipart/upload_closer.h"
 #include "server/s3/object/pipeline.h"
 #include "server/s3/request/error.h"
@@ -114,8 +115,14 @@ class LifecycleRunner::Pass {
     co_return status;
   }
 
-  // The delete is conditional on the listed version, so it never removes a newer object.
+  // The delete is conditional on the listed version, so it never removes a newer object. A manifest is verified first,
+  // since its upload could otherwise be aborted or completed again after the delete.
   Task<Status> expire_object(const KeyedRecord& entry) {
+    if (manifests_.needs_verification(entry.key, entry.record)) {
+      TenantStore check_store = store_.make_check_store();
+      const Result<bool> is_current = co_await manifests_.verify_manifest(check_store, entry.key, entry.record);
+      if (!is_current.value_or(false)) co_return is_current.status();
+    }
     if (Status status = co_await check_rules_current(); !status.ok()) co_return status;
     const Status status =
         co_await runner_.collector_.delete_object_version(store_, parse_object_key(entry.key), entry.record);
@@ -134,6 +141,7 @@ class LifecycleRunner::Pass {
   ConfigurationId id_;
   Lifecycle lifecycle_;
   Version version_;
+  ManifestVerifier manifests_{runner_.buckets_};
 };
 
 LifecycleRunner::LifecycleRunner(Runtime& runtime, ObjectService& objects, BucketCache& buckets,

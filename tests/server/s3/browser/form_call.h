@@ -6,13 +6,17 @@
 
 namespace tierq::s3 {
 
+inline std::string encode_form_policy(WallTime expiry_time, const std::string& conditions) {
+  const std::string expiration =
+      absl::FormatTime(absl::FromUnixNanos(expiry_time.time_since_epoch().count()), absl::UTCTimeZone());
+  return encode_base64(fmt::format(R"({{"expiration":"{}","conditions":[{}]}})", expiration, conditions));
+}
+
 // A POST form for "/bucket", whose policy has `conditions` and expires in an hour. It is signed with SigV2 by the key
 // "first" unless `fields` say otherwise. `suffix` has the fields after the file.
 inline Call make_form_call(ServiceFixture& fixture, Fields fields, const Bytes& file, const std::string& conditions,
                            const std::string& suffix = "") {
-  const std::string expiration = absl::FormatTime(
-      absl::FromUnixNanos((fixture.runtime.get_wall_time() + 1h).time_since_epoch().count()), absl::UTCTimeZone());
-  fields["policy"] = encode_base64(fmt::format(R"({{"expiration":"{}","conditions":[{}]}})", expiration, conditions));
+  fields.emplace("policy", encode_form_policy(fixture.runtime.get_wall_time() + 1h, conditions));
   fields.emplace(
       "signature",
       encode_base64(

@@ -1,3 +1,7 @@
+#include <gtest/gtest-spi.h>
+
+#include "net/http/text.h"
+#include "server/s3/browser/form_call.h"
 #include "server/s3/race_fixture.h"
 
 namespace tierq::s3 {
@@ -22,6 +26,33 @@ class LifecycleTest : public testing::Test, public RaceFixture {
 
   void put_objects(int count) {
     for (int index = 0; index < count; ++index) run_call({"PUT", fmt::format("/bucket/{}", index), "old"});
+  }
+
+  Call make_presigned_v2_call(const char* method, Duration lifetime) {
+    const auto expiry = (runtime.get_wall_time() + lifetime).time_since_epoch() / 1s;
+    const std::string signature = encode_base64(digests.create_hmac(Algorithm::kSha1, kSecretKey)
+                                                    .compute(fmt::format("{}\n\n\n{}\n/bucket/key", method, expiry)));
+    const std::string target = fmt::format("/bucket/key?AWSAccessKeyId=first&Expires={}&Signature={}", expiry,
+                                           http::encode_component(signature));
+    return {method, target, "", {}, ""};
+  }
+
+  Call make_v2_form() { return make_form_call(*this, {{"key", "key"}}, "", R"({"bucket":"bucket"},{"key":"key"})"); }
+
+  Call make_v4_form(Duration lifetime) {
+    const absl::Time now = absl::FromUnixNanos(runtime.get_wall_time().time_since_epoch().count());
+    const std::string date = absl::FormatTime("%Y%m%dT%H%M%SZ", now, absl::UTCTimeZone());
+    const std::string scope = date.substr(0, 8) + "/us-east-1/s3/aws4_request";
+    Fields fields{{"key", "key"},
+                  {"x-amz-algorithm", "AWS4-HMAC-SHA256"},
+                  {"x-amz-credential", "first/" + scope},
+                  {"x-amz-date", date}};
+    std::string conditions = R"({"bucket":"bucket"})";
+    for (const auto& [name, value] : fields) conditions += fmt::format(R"(,{{"{}":"{}"}})", name, value);
+    const std::string policy = encode_form_policy(runtime.get_wall_time() + lifetime, conditions);
+    fields["policy"] = policy;
+    fields["x-amz-signature"] = encode_hex(SignatureV4Verifier(digests).derive_key(kSecretKey, scope)->compute(policy));
+    return make_form_call(*this, std::move(fields), "", conditions);
   }
 
   std::vector<std::string> list_keys() { return run_call({"GET", "/bucket"}).get_values("//Key"); }
@@ -81,6 +112,59 @@ TEST_F(LifecycleTest, NeverRemovesANewerObject) {
   run_call({"PUT", "/bucket/0", "new"});
   simulator.run_for(23h);
   EXPECT_EQ(run_call({"GET", "/bucket/0"}).body, "new");
+}
+
+// The abort's 204 means that the upload never applied, so the object without tags must remain.
+TEST(LifecycleRaceTest, AnUploadWhoseManifestHasExpiredCannotBeAborted) {
+  int expired_count = 0;
+  for (int step_index = 0;; ++step_index) {
+    RaceFixture fixture;
+    fixture.run_call({"PUT", "/bucket/key", "old"});
+    const std::string upload =
+        fixture.simulator.run_task(fixture.create_upload("/bucket/key", {{"x-amz-tagging", "a=1"}}));
+    const std::string etag = fixture.run_call({"PUT", RaceFixture::get_part_target(upload, 1), "new"}).fields["etag"];
+    if (!fixture.start_stalled_call({"POST", upload, make_completion_body({{1, etag}})}, step_index)) break;
+    fixture.crash_stalled_gateway();
+    fixture.run_call(
+        make_rule_call(std::string("<Filter><Tag><Key>a</Key><Value>1</Value></Tag></Filter>") + kPastDate));
+    fixture.simulator.run_for(1s);
+    if (fixture.count_keys("o") > 0) continue;
+    ++expired_count;
+    EXPECT_EQ(fixture.get_outcome({"DELETE", upload}), "NoSuchUpload") << step_index;
+  }
+  EXPECT_GT(expired_count, 0);
+}
+
+TEST_F(LifecycleTest, AGatewayWhoseClockIsFarBehindDatesNoObject) {
+  const std::vector<Call> calls{make_presigned_v2_call("PUT", 1h), make_v2_form(), make_v4_form(1h)};
+  runtime.set_wall_clock_skew(-8 * 24h);
+  for (const Call& call : calls) EXPECT_EQ(run_call(call).status, 403) << call.target << call.body;
+  runtime.set_wall_clock_skew(-20min);
+  EXPECT_EQ(get_outcome(calls.back()), "RequestTimeTooSkewed");
+  EXPECT_EQ(count_keys("o"), 0);
+  runtime.set_wall_clock_skew(-10min);
+  for (const Call& call : calls) EXPECT_EQ(run_call(call).status / 100, 2) << call.target << call.body;
+}
+
+TEST_F(LifecycleTest, OnlyAnUploadWithoutASignedDateHasABoundedLifetime) {
+  EXPECT_EQ(get_outcome(make_presigned_v2_call("PUT", 8 * 24h)), "AccessDenied");
+  EXPECT_EQ(get_outcome(make_presigned_v2_call("PUT", 7 * 24h)), "200");
+  EXPECT_EQ(get_outcome(make_presigned_v2_call("GET", 100 * 24h)), "200");
+  const Call form = make_v4_form(100 * 24h);
+  simulator.run_for(1h);
+  EXPECT_EQ(get_outcome(form), "204");
+}
+
+using KnownIssueExpiry = LifecycleTest;
+
+TEST_F(KnownIssueExpiry, AClockThatIsDaysBehindExpiresNoNewObject) {
+  const Call upload = make_presigned_v2_call("PUT", 1h);
+  runtime.set_wall_clock_skew(-3 * 24h);
+  const std::size_t saved_count = run_call(upload).status == 200 ? 1 : 0;
+  runtime.set_wall_clock_skew({});
+  put_rule("", kOneDay);
+  simulator.run_for(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_keys("o"), saved_count), "saved_count");
 }
 
 TEST_F(LifecycleTest, AWallClockThatJumpsAheadExpiresNothing) {
@@ -153,6 +237,11 @@ TEST_F(LifecycleTest, RefusesWhatItWouldNotDo) {
               {"<Filter><Prefx>a</Prefx></Filter>" + action, "MalformedXML"},
               {"<Filter>a</Filter>" + action, "MalformedXML"},
               {"<Filter/>", "InvalidRequest"},
+              {"<ID>a&#1;</ID><Filter/>" + action, "InvalidArgument"},
+              {"<ID>\xff</ID><Filter/>" + action, "InvalidArgument"},
+              {"<Prefix>&#2;</Prefix>" + action, "InvalidArgument"},
+              {"<Filter><Tag><Key>&#1;</Key><Value/></Tag></Filter>" + action, "InvalidArgument"},
+              {"<Filter><Tag><Key>a</Key><Value>&#xFFFF;</Value></Tag></Filter>" + action, "InvalidArgument"},
               {"<Filter/><Expiration><Days>0</Days></Expiration>", "InvalidArgument"},
               {"<Filter/><Expiration><Date>2000-01-01T01:00:00Z</Date></Expiration>", "InvalidArgument"},
               {"<Filter/><Transition><Days>1</Days></Transition>" + action, "NotImplemented"}}) {

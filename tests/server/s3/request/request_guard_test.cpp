@@ -50,8 +50,9 @@ TEST_F(RequestGuardTest, HeaderFieldDoesNotOverrideAParameter) {
 TEST_F(RequestGuardTest, ARepeatedFieldCannotExtendASignedValue) {
   const Tenant tenant{.id = 1, .name = "first", .access_key = "first", .secret_key = kSecretKey};
   Authenticator authenticator(digests, [&](std::string_view) { return &tenant; });
+  const std::string expiry = std::to_string((runtime.get_wall_time() + 1h).time_since_epoch() / 1s);
   const std::string target =
-      "/bucket/key?Expires=8888888888&" + make_credentials("PUT\n\nimage/png\n8888888888\n/bucket/key");
+      "/bucket/key?Expires=" + expiry + "&" + make_credentials("PUT\n\nimage/png\n" + expiry + "\n/bucket/key");
   const auto authenticate_fields = [&](std::vector<http::Field> fields) {
     const http::RequestHead head{.method = "PUT", .target = target, .fields = std::move(fields)};
     const Result<Request> request = Request::parse(head);
