@@ -1073,6 +1073,19 @@ TEST_F(KnownIssueTwoCellQuota, CountsACellThatTookWritesWithoutAController) {
   EXPECT_NONFATAL_FAILURE(expect_refusal(status), "OK");
 }
 
+// The other cell's nodes run for 30 s beside the writes' nodes and gateway, with working links but without a map.
+TEST_F(KnownIssueTwoCellQuota, CountsACellThatRanBesideRestartedNodesWithoutAController) {
+  kill_cell();
+  kill_all_controllers();
+  add_objects(100);
+  restart_cell();
+  run_for(30s);
+  stop_nodes_and_gateway();
+  restart_with_other_cell();
+  const Status status = try_available_write();
+  EXPECT_NONFATAL_FAILURE(expect_refusal(status), "OK");
+}
+
 using KnownIssueLastDelete = TwoCellQuotaTest;
 
 TEST_F(KnownIssueLastDelete, CountsIfItsGroupFailsAtOnce) {

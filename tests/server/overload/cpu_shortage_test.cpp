@@ -133,20 +133,23 @@ retry = "none"
 )",
                         weight, size);
   }
-  // The ratio is close to its bound, so some seeds keep the promise.
-  double ratio = 4;
-  for (int seed = 1; seed <= 6 && std::abs(ratio - 4) <= 0.4; ++seed) {
+  // Both ratios are close to their bounds, so some seeds keep the promise.
+  double max_relative_error = 0;
+  for (int seed = 1; seed <= 6; ++seed) {
     const history::RunRecord record = run_scenario(fmt::format("seed = {}\n{}", seed, text));
     std::array<double, 3> units{};
     for (const history::Attempt& attempt : record.clients.attempts) {
       if (attempt.is_success() && attempt.completed >= 2s && attempt.completed < 8s)
         units.at(attempt.tenant) += attempt.price_units;
     }
-    EXPECT_NEAR(units[1] / units[0], 2, 0.2) << "seed " << seed;
-    ratio = units[2] / units[0];
-    EXPECT_NEAR(ratio, 4, 0.7) << "seed " << seed;
+    for (std::size_t index = 1; index < tenants.size(); ++index) {
+      const int weight = tenants.at(index).first;
+      const double relative_error = std::abs((units.at(index) / units[0] / weight) - 1);
+      EXPECT_LE(relative_error, 0.175) << "seed " << seed << ", weight " << weight;
+      max_relative_error = std::max(max_relative_error, relative_error);
+    }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(ratio, 4, 0.4), "ratio");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(max_relative_error, 0.1), "max_relative_error");
 }
 
 TEST(CpuShortage, RepairKeepsItsFloorWhenANodeIsLostAtThePeak) {
