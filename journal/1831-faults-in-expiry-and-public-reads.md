@@ -24,3 +24,25 @@ A form's `x-amz-date` may now be at most 15 minutes ahead of the gateway, which 
 | Refuse presigned uploads of SigV2 | They are boto3's default. |
 
 An error of up to 7 days remains, as `KnownIssueExpiry.*`.
+
+## Three further findings
+- The proof about quotas assumed that a process without a map has no link. A restarted node knows its cluster from its volume, so another protocol could store a ledger there. The case is now a known issue.
+  The first quota during an outage and a gateway of 0.6.0 also got a row, but no test.
+- `KnownIssueCpuShortage.Weights*` stopped at the first seed that broke the promise. In seeds 1-6 of the simulator, a weight of 4 gets 3.54-3.63 times the share of a weight of 1, and a weight of 2 gets 2.08-2.24 times.
+  Seed 5 would have failed the hard bound of 2.2. The test now runs all six, and both ratios belong to the expected failure.
+- After `group abandon` or a restore, a bucket's earlier rules and ACL can return. The procedures now say so.
+
+## A shortfall of a class at its limit
+A tenant's report showed 94% of its reservation while its only load was a class at its limit of 50 units/s. The suspect was the class's scheduler, but the class gets its whole limit.
+These figures are from one run on nine real nodes with modeled disks, at full size, with four clients for 45 s. The tenant reserved 60 units/s.
+
+| Load | Requests per second | Units per second | Worst window |
+|---|---|---|---|
+| GETs of 4 KiB, 1 unit | 50.5 | 50 | 99.7% |
+| GETs of 1.5 MiB, about 21 units | 2.40 | 50 | 96.0% of 500 units, which is 23 requests |
+| PUTs of 1.5 MiB, about 31 units | 1.61 | 50 | 83.5% of 150 units, which is 4 requests, as the load began |
+
+`get_owed_rate` owes a backlogged tenant the class's whole limit. A window of 500 units holds 15.96 such PUTs, so some window has 15, which is 94%. A reservation is served with a margin that covers this rounding, but a limit leaves no room for one.
+A tenant whose own limit equals its reservation showed the same: 97.4% and 83.5%.
+
+The record could owe one request less, but the gateways report no prices of single requests. That needs a new field in the usage report, so it is a known issue for now.
