@@ -189,7 +189,7 @@ void visit_settings(auto& visitor, LocalClusterConfig& config) {
   visitor.visit_integer("cluster.gateways", config.gateway_count, 1, kMaxLocalGatewayCount);
   visitor.visit_integer("cluster.controllers", config.controller_count, 1, kMaxLocalControllerCount);
   visitor.visit_integer("cluster.racks", config.rack_count, 0, kMaxLocalNodeCount);
-  visitor.visit_integer("cluster.zones", config.zone_count, 0, kMaxLocalNodeCount);
+  visitor.visit_optional_count("cluster.zones", config.zone_count, kMaxLocalNodeCount);
   visitor.check_value("cluster.zones", config.zone_count == 0 || config.rack_count % config.zone_count == 0,
                       "expected a divisor of cluster.racks, because a rack lies in one zone");
   visitor.visit_policy("cluster.policy", config.policy);

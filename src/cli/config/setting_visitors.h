@@ -39,6 +39,10 @@ class SettingReader {
   void visit_integer(std::string_view key, T& value, std::int64_t minimum, std::int64_t maximum = INT64_MAX) const {
     find_field(key).read_integer(value, minimum, maximum);
   }
+  // For an integer whose default is 0. The writer omits a 0, so a release that lacks the key can read the file.
+  void visit_optional_count(std::string_view key, std::uint32_t& value, std::int64_t maximum) const {
+    visit_integer(key, value, 0, maximum);
+  }
   void visit_bool(std::string_view key, bool& value) const { find_field(key).read_bool(value); }
   void visit_string(std::string_view key, std::string& value) const { find_field(key).read_string(value); }
   void visit_size(std::string_view key, std::uint64_t& value) const { find_field(key).read_size(value); }
@@ -85,6 +89,9 @@ class SettingWriter {
   template <typename T>
   void visit_integer(std::string_view key, T value, std::int64_t /*minimum*/, std::int64_t /*maximum*/ = 0) {
     add_line(key, std::to_string(value));
+  }
+  void visit_optional_count(std::string_view key, std::uint32_t value, std::int64_t maximum) {
+    if (value != 0) visit_integer(key, value, 0, maximum);
   }
   void visit_bool(std::string_view key, bool value) { add_line(key, value ? "true" : "false"); }
   void visit_string(std::string_view key, const std::string& value) {

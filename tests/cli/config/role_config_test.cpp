@@ -171,6 +171,14 @@ TEST_F(RoleConfigTest, ClusterFileOverridesDefaultsAndRoundTrips) {
   EXPECT_EQ(reloaded->node.disk_profile.io_time, 8ms);
 }
 
+// 0.6.0 refuses the key, and must be able to start a local cluster until the upgrade is finalized.
+TEST_F(RoleConfigTest, StoredClusterFileHasZonesOnlyIfSet) {
+  LocalClusterConfig config{.controller_count = 3, .rack_count = 6};
+  EXPECT_THAT(format_config(config), testing::Not(HasSubstr("zones")));
+  config.zone_count = 3;
+  EXPECT_EQ(load_cluster_file(write_file("a.toml", format_config(config))).value().zone_count, 3);
+}
+
 TEST_F(RoleConfigTest, ClusterFileReplacesStoredDomainsAndUnsetsPaths) {
   LocalClusterConfig stored;
   stored.s3.domains = {"old.example.com"};
