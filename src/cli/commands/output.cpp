@@ -1,11 +1,20 @@
 #include "cli/commands/output.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
 #include <array>
 
 namespace tierq::cli {
+namespace {
+
+// Abseil escapes the text of a C string literal, which includes both quotation marks.
+std::string escape_control_characters(const std::string& text) {
+  return absl::StrReplaceAll(absl::Utf8SafeCHexEscape(text), {{"\\\"", "\""}, {"\\'", "'"}});
+}
+
+}  // namespace
 
 void print_json(const Json& value) { fmt::print("{}\n", value.dump(2, ' ', false, Json::error_handler_t::replace)); }
 
@@ -14,7 +23,7 @@ void print_table(std::vector<Row> rows) {
   for (Row& row : rows) {
     widths.resize(std::max(widths.size(), row.size()));
     for (std::size_t column = 0; column < row.size(); ++column) {
-      row[column] = absl::Utf8SafeCHexEscape(row[column]);
+      row[column] = escape_control_characters(row[column]);
       widths[column] = std::max(widths[column], row[column].size());
     }
   }

@@ -417,6 +417,15 @@ TEST_F(CliTest, RolloutStopsAndResumesAndPassesLabelsAsText) {
   EXPECT_EQ(run_tierq("plan --lose rack-1"), 2);
 }
 
+TEST_F(CliTest, StatusPrintsQuotationMarksUnescaped) {
+  write_file("racks.toml", "[cluster]\ndisks_per_node = 1\ngroups_per_disk = 4\ncontrollers = 1\nracks = 9\n");
+  ASSERT_EQ(run_script(R"(tierq cluster up --directory "$DIR" --nodes 9 --gateways 1 --config racks.toml
+      tierq status --directory "$DIR")"),
+            0)
+      << output;
+  EXPECT_THAT(output, HasSubstr(R"(without rack "rack-)"));
+}
+
 TEST_F(CliTest, DeclaresOnlyAStoppedNodeLost) {
   ASSERT_EQ(run_script("tierq cluster up --directory \"$DIR\" --nodes 10 --gateways 1 --config small.toml"), 0)
       << output;
