@@ -54,6 +54,7 @@ TEST(TenantFileTest, AnUnchangedPercentageFollowsTheInstalledCapacityButNoOutage
 TEST(TenantFileTest, ErrorsNameTheLineKeyAndValue) {
   EXPECT_THAT(get_error(""), HasSubstr("tenants.toml:1: tenant: this key is required"));
   EXPECT_THAT(get_error("[[tenant]]\nweight = 2"), HasSubstr(":1: tenant[0].name: this key is required"));
+  EXPECT_THAT(get_error("[[tenant]]\n[[tenant.class]]\nname = 'a'"), HasSubstr("tenant[0].name: this key is required"));
   EXPECT_THAT(get_error("[[tenant]]\nname = 'a'\nlimits = 2"), HasSubstr(":3: unknown key tenant[0].limits"));
   EXPECT_THAT(get_error("[[tenant]]\nname = 'a b'"), HasSubstr(R"(:2: tenant[0].name = "a b": tenant name)"));
   EXPECT_THAT(get_error("[[tenant]]\nname = 'a'\nlimit = '1,000'"), HasSubstr(R"(:3: tenant[0].limit = "1,000")"));
