@@ -96,8 +96,8 @@ Result<std::vector<TenantDefinition>> parse_tenant_file(std::string_view text, c
     for (const Field& table : tables) {
       TenantDefinition& tenant = tenants.emplace_back(read_definition(table, defaults, cluster));
       const Field name = table.get("name").require();
-      name.read_string(
-          tenant.name);  // Without one, the classes are still read, or their key would be reported as unknown.
+      // Without a name, the classes are still read, or their key would be reported as unknown.
+      name.read_string(tenant.name);
       if (const Status validity = validate_tenant_name(tenant.name); !validity.ok()) name.reject(get_message(validity));
       if (const auto [first, is_new] = indexes.try_emplace(tenant.name, tenants.size() - 1); !is_new) {
         name.reject(fmt::format("{} has the same name", tables[first->second].describe()));
