@@ -70,7 +70,9 @@ class Tierq(System):
         for cache_limit, node in zip(cache_limits, self.nodes):
             cache_limit.write_text(str(node["pid"]))
         self.address = next(process["s3_url"] for process in processes if process["role"] == "gateway").split("//")[1]
-        tenant = self.run_tierq("tenant", "add", "benchmark", "--tier", "gold", "--reservation", "60%")
+        # The devices have no delay yet, so a percentage of their measured capacity would be too high.
+        reservation = round(0.6 * DISK_COUNT * 1000 / testbed.io_time_ms)
+        tenant = self.run_tierq("tenant", "add", "benchmark", "--tier", "gold", "--reservation", reservation)
         self.access_key, self.secret_key = tenant["access_key"], tenant["secret_key"]
         wait_until(self.is_redundant, "no shard is missing")
 

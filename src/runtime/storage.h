@@ -45,6 +45,15 @@ struct StoredValue {
   Bytes bytes;
 };
 
+// The first `max_count` keys in [begin, end).
+struct ScanRange {
+  Bytes begin;
+  Bytes end;
+  std::size_t max_count = 0;
+};
+
+using PrefetchCallback = absl::AnyInvocable<void()>;
+
 // A node's index, an ordered key-value store, and the volumes of its disks. Reads see a batch only once it is durable,
 // which may be before its callback runs.
 class Storage {
@@ -71,6 +80,10 @@ class Storage {
 
   // Visits the keys in [begin, end) in bytewise order.
   virtual Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) = 0;
+
+  // Calls `on_cached` once a `scan` of `range` is unlikely to wait for a device: before this returns if that holds
+  // already, and otherwise from the event loop. It reports no error, because the `scan` will.
+  virtual void prefetch(const ScanRange& /*range*/, PrefetchCallback on_cached) { on_cached(); }
 
   // Batches become durable in the order of these calls, and their callbacks run in that order from the event loop.
   // After one write fails, every later write fails.

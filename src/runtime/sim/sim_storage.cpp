@@ -71,6 +71,15 @@ void SimStorage::read(std::string_view key, bool /*allows_file_range*/, ReadCall
   reads_.spawn(finish_read(to_stored_value(get(key)), std::move(on_read)));
 }
 
+void SimStorage::prefetch(const ScanRange& range, PrefetchCallback on_cached) {
+  if (is_cached(range.begin)) {
+    on_cached();
+    return;
+  }
+  reads_.spawn(
+      finish_read(std::nullopt, [on_cached = std::move(on_cached)](const auto& /*value*/) mutable { on_cached(); }));
+}
+
 Task<> SimStorage::finish_read(Result<std::optional<StoredValue>> value, ReadCallback on_read) {
   co_await sleep_for(runtime_, disk_.get_config().read_miss_latency);
   on_read(std::move(value));

@@ -99,6 +99,7 @@ class SimStorage final : public Storage {
   void read(std::string_view key, bool allows_file_range, ReadCallback on_read) override;
   bool is_cached(std::string_view key) override;
   Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override;
+  void prefetch(const ScanRange& range, PrefetchCallback on_cached) override;
   void write(WriteBatch batch, WriteCallback on_durable) override;
   std::uint64_t get_free_bytes() override { return disk_.get_free_bytes(); }
   Volume& get_volume(std::uint8_t disk_index) override;

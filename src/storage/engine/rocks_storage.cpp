@@ -86,6 +86,9 @@ class AutoRecoveryDisabler final : public rocksdb::EventListener {
   }
 };
 
+// About the records of one page of a merge, so that a hard disk seeks once for each table.
+constexpr std::size_t kPrefetchReadSize = 64 * kKiB;
+
 // Sized for 1,000 nodes on one machine. journal/031-rocksdb.md has the measurements.
 rocksdb::Options make_options(std::uint64_t cache_size) {
   const auto block_cache = std::make_shared<BlockCache>(cache_size);
@@ -250,6 +253,14 @@ class RocksStorage final : public Storage, private EventSource {
     return convert_read_status(iterator->status(), *directory_);
   }
 
+  void prefetch(const ScanRange& range, PrefetchCallback on_cached) override {
+    if (is_range_cached(range)) {
+      on_cached();
+      return;
+    }
+    readers_.submit_job([this, range] { iterate_range(range, kPrefetchReadSize); }, std::move(on_cached));
+  }
+
   void write(WriteBatch batch, WriteCallback on_durable) override {
     waiting_.push_back({std::move(batch), std::move(on_durable)});
     request_flush();
@@ -289,6 +300,25 @@ class RocksStorage final : public Storage, private EventSource {
     WriteCallback on_durable;
     bool checks_files = false;
   };
+
+  bool is_range_cached(const ScanRange& range) {
+    const NonblockingReadScope scope;
+    return iterate_range(range, /*readahead_size=*/0);
+  }
+
+  // Returns whether every read succeeded. It fills only the page cache, as `scan` does.
+  bool iterate_range(const ScanRange& range, std::size_t readahead_size) {
+    const rocksdb::Slice upper_bound(range.end);
+    rocksdb::ReadOptions options;
+    options.fill_cache = false;
+    options.ignore_range_deletions = true;
+    options.iterate_upper_bound = &upper_bound;
+    options.readahead_size = readahead_size;
+    const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(options));
+    iterator->Seek(range.begin);
+    for (std::size_t count = 1; count < range.max_count && iterator->Valid(); ++count) iterator->Next();
+    return iterator->status().ok();
+  }
 
   Result<std::optional<Bytes>> read_value(const rocksdb::ReadOptions& options, std::string_view key) {
     std::optional<Bytes> value(std::in_place);

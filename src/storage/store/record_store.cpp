@@ -218,6 +218,14 @@ std::optional<Bytes> RecordStore::find_uncached_key(MembershipInterval membershi
   return make_record_key(membership_interval, key);
 }
 
+ScanRange RecordStore::get_scan_range(MembershipInterval membership_interval, std::string_view begin,
+                                      std::size_t max_count) const {
+  const MembershipInterval stored_interval = get_stored_interval(membership_interval);
+  return {.begin = make_record_key(stored_interval, begin),
+          .end = get_prefix_end(make_record_key(stored_interval, {})),
+          .max_count = max_count + 1};
+}
+
 Result<RecordPage> RecordStore::scan_records(MembershipInterval membership_interval, std::string_view begin,
                                              std::size_t max_count) {
   const MembershipInterval stored_interval = get_stored_interval(membership_interval);

@@ -115,6 +115,10 @@ class RecordStore {
   Result<RecordPage> scan_records(MembershipInterval membership_interval, std::string_view begin,
                                   std::size_t max_count);
 
+  // The stored keys that `scan_records` visits, at least, for the same arguments.
+  [[nodiscard]] ScanRange get_scan_range(MembershipInterval membership_interval, std::string_view begin,
+                                         std::size_t max_count) const;
+
   // Visits the keys in [begin, end) that have a record in any membership interval, in order, until `visitor` returns
   // false. Tail stripes are left out, and so are the tombstones given to `stage_unlisting`.
   Status scan_keys(std::string_view begin, std::string_view end, absl::FunctionRef<bool(std::string_view)> visitor);

@@ -188,7 +188,6 @@ TEST_F(RocksStorageTest, WriteIsInvisibleUntilItsSyncReturns) {
   EXPECT_EQ(*storage->get("key"), "value");
 }
 
-// A copy of the files is what SIGKILL would leave at that moment.
 TEST_F(RocksStorageTest, ReadThatWaitsForTheDeviceDelaysNoOther) {
   start_put("in a table", "cold");
   wait_for_writes();
@@ -213,6 +212,26 @@ TEST_F(RocksStorageTest, ReadThatWaitsForTheDeviceDelaysNoOther) {
   EXPECT_TRUE(storage->is_cached("in a table"));
 }
 
+TEST_F(RocksStorageTest, PrefetchWaitsForTheDeviceOnAnotherThread) {
+  start_put("in a table", "cold");
+  wait_for_writes();
+  reopen_storage();
+  start_put("only in memory", "warm");
+  wait_for_writes();
+
+  syncs.are_reads_blocked = true;
+  bool is_table_cached = false;
+  bool is_memory_cached = false;
+  storage->prefetch({.begin = "i", .end = "j", .max_count = 10}, [&] { is_table_cached = true; });
+  storage->prefetch({.begin = "o", .end = "p", .max_count = 10}, [&] { is_memory_cached = true; });
+  EXPECT_TRUE(is_memory_cached);
+  EXPECT_FALSE(is_table_cached);
+  syncs.are_reads_blocked = false;
+  syncs.are_reads_blocked.notify_all();
+  while (!is_table_cached) runtime.get_event_loop().run_pass();
+}
+
+// A copy of the files is what SIGKILL would leave at that moment.
 TEST_F(RocksStorageTest, KillKeepsAcknowledgedWritesAndLosesThoseThatAwaitASync) {
   start_put("acknowledged", "value");
   wait_for_writes();

@@ -17,8 +17,13 @@ bool matches_digests(const auto& request, const std::optional<RecordDigests>& di
 MergeService::MergeService(NodeState node, const TombstonePurger& purger, VotedEpochTable& voted_epochs,
                            rpc::Server& server)
     : node_(node), purger_(purger), voted_epochs_(voted_epochs) {
-  server.register_handler<ScanRecords>(
-      [this](const ScanRecords& request, auto responder) { responder.send_result(answer_request(request)); });
+  server.register_handler<ScanRecords>([this](const ScanRecords& request, auto responder) {
+    const auto source = find_source(request.group, request.group_epoch);
+    if (!source.ok()) return responder.send_error(source.status());
+    node_.storage.serve_when_cached(node_.records.get_scan_range(source->first, request.begin, request.page_size),
+                                    responder,
+                                    [this, request, responder] { responder.send_result(answer_request(request)); });
+  });
   server.register_handler<CompareRecords>(
       [this](const CompareRecords& request, auto responder) { responder.send_result(answer_request(request)); });
   server.register_handler<FetchRecords>(

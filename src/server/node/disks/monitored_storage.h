@@ -26,6 +26,9 @@ class MonitoredStorage final : public Storage {
   Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
     return storage_.scan(begin, end, visitor);
   }
+  void prefetch(const ScanRange& range, PrefetchCallback on_cached) override {
+    storage_.prefetch(range, std::move(on_cached));
+  }
   std::uint64_t get_free_bytes() override { return storage_.get_free_bytes(); }
   Volume& get_volume(std::uint8_t disk_index) override { return storage_.get_volume(disk_index); }
   void reopen_volume(std::uint8_t disk_index, std::optional<std::string> path) override {
@@ -41,10 +44,17 @@ class MonitoredStorage final : public Storage {
   // request is one that arrived later.
   void serve_when_cached(const std::optional<Bytes>& key, const auto& responder, auto serve) {
     if (!key || is_cached(*key)) return serve();
-    if (waiting_count_ == kMaxWaitingCount)
-      return responder.send_error(absl::UnavailableError("too many requests wait for the node's index"));
-    ++waiting_count_;
+    if (!try_add_waiter(responder)) return;
     read(*key, /*allows_file_range=*/false, [this, serve = std::move(serve)](const auto& /*value*/) mutable {
+      --waiting_count_;
+      serve();
+    });
+  }
+
+  // The same for a `scan` of `range`.
+  void serve_when_cached(const ScanRange& range, const auto& responder, auto serve) {
+    if (!try_add_waiter(responder)) return;
+    prefetch(range, [this, serve = std::move(serve)]() mutable {
       --waiting_count_;
       serve();
     });
@@ -63,6 +73,15 @@ class MonitoredStorage final : public Storage {
  private:
   static constexpr std::size_t kMaxWaitingCount = 4096;
   static constexpr std::size_t kMaxLateWriteBytes = 32 * kMiB;
+
+  bool try_add_waiter(const auto& responder) {
+    if (waiting_count_ == kMaxWaitingCount) {
+      responder.send_error(absl::UnavailableError("too many requests wait for the node's index"));
+      return false;
+    }
+    ++waiting_count_;
+    return true;
+  }
 
   Storage& storage_;
   Runtime& runtime_;

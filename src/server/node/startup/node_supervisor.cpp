@@ -21,6 +21,11 @@ class DetachableStorage final : public Storage {
   Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
     return storage_.scan(begin, end, visitor);
   }
+  void prefetch(const ScanRange& range, PrefetchCallback on_cached) override {
+    storage_.prefetch(range, [this, user = user_number_, on_cached = std::move(on_cached)]() mutable {
+      if (user == user_number_) on_cached();
+    });
+  }
   std::uint64_t get_free_bytes() override { return storage_.get_free_bytes(); }
   Volume& get_volume(std::uint8_t disk_index) override { return storage_.get_volume(disk_index); }
   void reopen_volume(std::uint8_t disk_index, std::optional<std::string> path) override {
