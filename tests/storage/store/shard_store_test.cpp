@@ -238,6 +238,22 @@ TEST_F(ShardStoreTest, SmallEntriesShareABlockThatIsFreedWithTheLastAndUsedAgain
   EXPECT_EQ(read_shard(20).value(), "data");
 }
 
+// A step holds the event loop, and all disks of a node take theirs at about the same time.
+TEST_F(ShardStoreTest, AStepSearchesTheIndexForNoBlockThatWasInUseAtTheErasure) {
+  constexpr std::uint64_t kShardCount = 400;
+  for (std::uint64_t number = 0; number < kShardCount; ++number) ASSERT_TRUE(write_shard(number, "data").ok());
+  for (std::uint64_t number = 0; number < kShardCount; number += 2) store->erase_shard(make_id(number));
+  simulator.run_for(2s);
+  ASSERT_TRUE(store->is_maintenance_due());
+  const std::uint64_t read_count = disk.get_read_count();
+  free_space();
+  EXPECT_LT(disk.get_read_count() - read_count, 10);
+
+  for (std::uint64_t number = 1; number < kShardCount; number += 2) store->erase_shard(make_id(number));
+  free_space();
+  EXPECT_EQ(count_unfreed_blocks(), 0);
+}
+
 TEST_F(ShardStoreTest, SharedBlockIsNotFreedUnderAWriteInProgress) {
   ASSERT_TRUE(write_shard(0, "data").ok());
   store->erase_shard(make_id(0));

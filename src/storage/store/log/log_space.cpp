@@ -16,6 +16,10 @@ constexpr std::size_t kMaxSegmentCount = 16;
 
 constexpr std::size_t kMaxCheckedCount = 256;
 
+LogAddress get_block(LogAddress extent) {
+  return {extent.segment, extent.offset - (extent.offset % kBlockSize), kBlockSize};
+}
+
 // A missing file takes no space. Without holes, the space is freed with the whole segment.
 Status ignore_harmless_error(const Status& status) {
   return absl::IsNotFound(status) || absl::IsUnimplemented(status) ? absl::OkStatus() : status;
@@ -75,6 +79,8 @@ void LogSpace::handle_append(LogAddress address) {
 void LogSpace::add_erased_extent(LogAddress extent, std::uint64_t release_number) {
   if (erased_extents_.empty()) step_time_ = runtime_.now() + kStepDelay;
   erased_extents_.insert(extent);
+  // Searching the index here spreads the searches. A step would make those of a whole second at once.
+  if (extent.size > 0 && extent.is_packed() && is_block_in_use(get_block(extent))) covered_extents_.insert(extent);
   release_number_ = std::max(release_number_, release_number);
 }
 
@@ -129,14 +135,13 @@ LogSpace::Step LogSpace::plan_step(bool is_appending) {
       if (segment_count++ == kMaxSegmentCount) break;
       if (is_removable(extent.segment)) step.removed_segments.push_back(extent.segment);
     }
-    LogAddress hole = extent;
     const bool is_shared = extent.is_packed();
-    if (is_shared) hole = {extent.segment, extent.offset - (extent.offset % kBlockSize), kBlockSize};
+    const LogAddress hole = is_shared ? get_block(extent) : extent;
     // The write in progress may add an entry to the last block.
     if (is_shared && is_appending && is_last_block(hole)) continue;
     step.extents.push_back(extent);
     if (extent.size == 0 || std::ranges::count(step.removed_segments, extent.segment) > 0 ||
-        (is_shared && is_block_in_use(hole)))
+        (is_shared && (covered_extents_.contains(extent) || is_block_in_use(hole))))
       continue;
     std::vector<VolumeFile::Range>& ranges = step.holes[hole.segment];
     if (ranges.empty() || ranges.back().end < hole.offset) {
@@ -153,7 +158,10 @@ void LogSpace::start_step(bool is_appending, Storage::WriteCallback on_done) {
   is_stepping_ = true;
   const Step step = plan_step(is_appending);
   if (step.extents.empty()) step_time_ = runtime_.now() + kStepDelay;
-  for (const LogAddress extent : step.extents) erased_extents_.erase(extent);
+  for (const LogAddress extent : step.extents) {
+    erased_extents_.erase(extent);
+    covered_extents_.erase(extent);
+  }
   for (const std::uint32_t segment : step.removed_segments) segment_sizes_.erase(segment);
   jobs_.submit_write(step, [this, step, on_done = std::move(on_done)](const Status& status) mutable {
     is_stepping_ = false;

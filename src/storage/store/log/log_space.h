@@ -55,6 +55,7 @@ class LogSpace {
   absl::btree_map<std::uint32_t, std::uint32_t> segment_sizes_;  // As in `LogState`.
   std::deque<LogAddress> unindexed_entries_;                     // In ascending order.
   absl::btree_set<LogAddress> erased_extents_;
+  absl::btree_set<LogAddress> covered_extents_;       // Those of them whose block had another entry at their erasure.
   absl::btree_set<std::uint32_t> retained_segments_;  // Possibly empty, but none was written after them.
   std::uint64_t release_number_;                      // Covers `erased_extents_`.
   std::optional<std::uint64_t> release_mark_;
