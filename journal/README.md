@@ -666,3 +666,4 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1820](1820-dirty-flags.md) Dirty flags: 503 instead of a wrong 507
 - [1821](1821-counting-restarted-groups.md) Counting restarted groups, and every chain to a survivor
 - [1822](1822-keys-in-the-fault-campaign.md) Restricted keys in the fault campaign
+- [1802](1802-two-stalls-of-the-event-loop.md) Two stalls of the event loop that the final measurements found
