@@ -121,7 +121,7 @@ class OperatorMistakes:
         cluster.restart_all_processes()
 
     def declare_volumes_lost(self):
-        """Five volumes are declared lost by mistake. They are imported, as docs/operators/operations.md requires."""
+        """Five volumes are declared lost by mistake. They are imported, as docs/operators/recovery.md requires."""
         cluster = self.cluster
         ids = self.injector.choose_ids("node", 5)
         cluster.kill_processes(ids)

@@ -166,7 +166,7 @@ TEST_F(CliTest, DeclarationOfADiskHoldsForOneReplacement) {
   EXPECT_THAT(output, HasSubstr("Mount the node's current volume"));
 }
 
-// The procedures of docs/operators/operations.md. Renaming a directory stands for a mount.
+// The procedures of docs/operators/disks.md. Renaming a directory stands for a mount.
 TEST_F(CliTest, DisksAreAddedAndReplacedWhileTheirNodeRuns) {
   ASSERT_EQ(run_script(R"(tierq cluster up --directory "$DIR" --nodes 9 --gateways 1 --config small.toml
       . "./$DIR/env"; run_aws() { aws --endpoint-url "$AWS_ENDPOINT_URL" s3 --quiet "$@"; }

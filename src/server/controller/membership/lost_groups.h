@@ -6,7 +6,7 @@
 #include "control/placement/slot_planner.h"
 
 // A group is *lost* while it has fewer than `kMinSurvivorCount` survivors. It waits for its other members, unless the
-// operator *abandons* it, which lets it be salvaged from any number of them. See docs/operators/operations.md.
+// operator *abandons* it, which lets it be salvaged from any number of them. See docs/operators/recovery.md.
 namespace tierq {
 
 // In order of id.

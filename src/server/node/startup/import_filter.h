@@ -9,7 +9,7 @@
 #include "storage/protocol/record_reader.h"
 #include "storage/store/record.h"
 
-// Which records of an old volume an import may add; see docs/operators/operations.md, "Use an old volume".
+// Which records of an old volume an import may add; see docs/operators/recovery.md, "Use an old volume".
 namespace tierq {
 
 // False for the state of conditional writes, and for deletions that other keys depend on.
