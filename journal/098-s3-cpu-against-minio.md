@@ -2,7 +2,7 @@
 
 ## Problem
 The aim was at most a fifth of MinIO's CPU per request, and a twentieth at 4 KiB.
-[performance.md](../docs/performance.md#other-figures) has the figures: only the small GET is under a fifth.
+[1846](1846-figures-of-earlier-versions.md#other-figures) has the figures: only the small GET is under a fifth.
 
 ## The baseline
 The plan was nine MinIO processes, like tierq's nine nodes. MinIO refuses a cluster of loopback addresses when it finds

@@ -30,7 +30,7 @@ I then tried nine other pauses. Each failed that test, the new one or the one of
 A run without any merges had 21-25%, which pointed to the bursts: a batch makes the gateways shrink the tenants' windows, and repair takes that time.
 
 **Fix.** Under pressure the sweeper merges one group at a time, with the pause of other background work, and its batches grow again by one. Repair then takes
-19-21% on those seeds. Without pressure nothing changes. [performance.md](../docs/performance.md#600-nodes) has the runs at 600 nodes:
+19-21% on those seeds. Without pressure nothing changes. [1846](1846-figures-of-earlier-versions.md#600-nodes) has the runs at 600 nodes:
 79-197 tenants are short instead of 861-1,203, and the p99 is 1.7-2.0 s. That is still worse than 0.5.0. The remaining violations are in the windows around the loss.
 
 **Cost.** A node without spare CPU time takes up to 200 ms per group, or 4 minutes, before the status can be `healthy` again. With an earlier variant

@@ -3,7 +3,7 @@
 ## Problem
 
 The aim is a fifth of MinIO's CPU per request. [98](098-s3-cpu-against-minio.md) missed it for three of four requests, against
-a MinIO of one process. [performance.md](../docs/performance.md#other-figures) has today's figures. All figures here are
+a MinIO of one process. [1846](1846-figures-of-earlier-versions.md#other-figures) has today's figures. All figures here are
 from real processes with real sizes on tmpfs, with `benchmarks/s3/compare.sh`.
 
 ## Roofline

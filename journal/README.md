@@ -667,3 +667,5 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1821](1821-counting-restarted-groups.md) Counting restarted groups, and every chain to a survivor
 - [1822](1822-keys-in-the-fault-campaign.md) Restricted keys in the fault campaign
 - [1802](1802-two-stalls-of-the-event-loop.md) Two stalls of the event loop that the final measurements found
+- [1845](1845-figures-of-0.7.0.md) The figures of 0.7.0, against 0.6.0
+- [1846](1846-figures-of-earlier-versions.md) Figures of 0.5.0 and 0.6.0
