@@ -13,7 +13,7 @@ Each fix has a test that failed without it.
 | A gateway whose clock was 40 days behind accepted a presigned PUT, and a rule of 30 days deleted the object at once. | The design considered only a clock that is ahead. It assumed that every signature bounds the clock from both sides, but a presigned URL of SigV2 has only an expiry, and a form's date was ignored. | See below. |
 
 ## A clock that is behind
-A form's `x-amz-date` may now be at most 15 minutes ahead of the gateway, which closes the case for SigV4. For SigV2, the options were judged on paper:
+A form's `x-amz-date` may now be at most 15 minutes ahead of the gateway. For SigV2, which has no date, the options were judged on paper:
 
 | Option | Result |
 |---|---|
@@ -23,7 +23,11 @@ A form's `x-amz-date` may now be at most 15 minutes ahead of the gateway, which 
 | Count from the bucket's creation at the earliest | Protects only new buckets. |
 | Refuse presigned uploads of SigV2 | They are boto3's default. |
 
-An error of up to 7 days remains, as `KnownIssueExpiry.*`.
+The first fix took the check of the date for complete, and let a SigV4 form have any lifetime. A second review showed that a signature passes a clock that is behind by up to the signature's age:
+a form that was signed 40 days ago passed a clock 40 days behind. So every form now has the bound of 7 days, although Amazon S3 accepts longer ones.
+That review also noted that a slow lookup or a pause can still separate an anonymous response from its last check of the ACL. No check can exclude that, so the manual now promises the refusal only of new and waiting requests.
+
+An error of up to 7 days remains with both signature versions, as `KnownIssueExpiry.*`.
 
 ## Three further findings
 - The proof about quotas assumed that a process without a map has no link. A restarted node knows its cluster from its volume, so another protocol could store a ledger there. The case is now a known issue.

@@ -12,7 +12,7 @@ namespace tierq::s3 {
 namespace {
 
 // The longest lifetime of a presigned URL of SigV4, plus the allowed skew of the signer's clock.
-constexpr Duration kMaxUndatedUploadLifetime = (7 * 24h) + 15min;
+constexpr Duration kMaxUploadLifetime = (7 * 24h) + 15min;
 
 // The query parameters that SigV2 signs, beside the "response-" overrides.
 constexpr auto kSubresources =
@@ -60,10 +60,9 @@ std::string get_canonical_query(const Request& request) {
 
 }  // namespace
 
-Status check_undated_upload_lifetime(std::uint64_t expiry_second, WallTime now) {
-  if (std::cmp_less_equal(expiry_second, (now + kMaxUndatedUploadLifetime).time_since_epoch() / 1s))
-    return absl::OkStatus();
-  return make_error(kAccessDenied, "an upload without a signed date must expire within 7 days of the server time, " +
+Status check_upload_lifetime(std::uint64_t expiry_second, WallTime now) {
+  if (std::cmp_less_equal(expiry_second, (now + kMaxUploadLifetime).time_since_epoch() / 1s)) return absl::OkStatus();
+  return make_error(kAccessDenied, "a presigned upload or form must expire within 7 days of the server time, " +
                                        http::format_date(now));
 }
 
@@ -88,7 +87,7 @@ Result<SignatureV2> parse_signature_v2(const Request& request, WallTime now) {
   const std::uint64_t expiry_second = http::parse_unsigned(result.time).value_or(0);
   if (std::cmp_greater_equal(second, expiry_second)) return make_error(kAccessDenied, "Request has expired");
   if (request.get_head().method == "PUT" || request.get_head().method == "POST") {
-    if (Status status = check_undated_upload_lifetime(expiry_second, now); !status.ok()) return status;
+    if (Status status = check_upload_lifetime(expiry_second, now); !status.ok()) return status;
   }
   return result;
 }

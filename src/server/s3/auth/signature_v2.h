@@ -12,9 +12,9 @@ struct SignatureV2 {
   std::string_view time;  // The expiry, the Date field, or empty if X-Amz-Date replaces it.
 };
 
-// For an upload whose signature has an `expiry_second` since the Unix epoch, but no date. Fails if that is over 7 days
-// after `now`: the wall clock may then be far behind, and lifecycle rules would take the new object for an old one.
-Status check_undated_upload_lifetime(std::uint64_t expiry_second, WallTime now);
+// For an upload whose signature has an `expiry_second` since the Unix epoch. Fails if that is over 7 days after `now`:
+// the wall clock may then be far behind, and lifecycle rules would take the new object for an old one.
+Status check_upload_lifetime(std::uint64_t expiry_second, WallTime now);
 
 // Also checks that the signature is valid at `now`.
 Result<SignatureV2> parse_signature_v2(const Request& request, WallTime now);

@@ -79,10 +79,13 @@ class ConditionChecker {
 // The object gets `now` as its date, from which lifecycle rules count. So `now` must not be far behind the signer's
 // clock.
 Status check_clock_not_behind(const FormFields& fields, absl::Time expiration, WallTime now) {
+  if (Status status = check_upload_lifetime(static_cast<std::uint64_t>(absl::ToUnixSeconds(expiration)), now);
+      !status.ok())
+    return status;
   absl::Time date;
   if (!absl::ParseTime("%E4Y%m%dT%H%M%SZ", std::string(get_form_field(fields, "x-amz-date")), &date, nullptr) ||
       date == absl::InfinitePast() || date == absl::InfiniteFuture())
-    return check_undated_upload_lifetime(static_cast<std::uint64_t>(absl::ToUnixSeconds(expiration)), now);
+    return absl::OkStatus();
   const std::chrono::sys_seconds signing_time{absl::ToChronoSeconds(date - absl::UnixEpoch())};
   return signing_time > std::chrono::floor<std::chrono::seconds>(now) ? check_clock_skew(signing_time, now)
                                                                       : absl::OkStatus();

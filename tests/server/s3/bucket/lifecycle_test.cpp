@@ -146,11 +146,12 @@ TEST_F(LifecycleTest, AGatewayWhoseClockIsFarBehindDatesNoObject) {
   for (const Call& call : calls) EXPECT_EQ(run_call(call).status / 100, 2) << call.target << call.body;
 }
 
-TEST_F(LifecycleTest, OnlyAnUploadWithoutASignedDateHasABoundedLifetime) {
+TEST_F(LifecycleTest, OnlyAnUploadHasABoundedLifetime) {
   EXPECT_EQ(get_outcome(make_presigned_v2_call("PUT", 8 * 24h)), "AccessDenied");
   EXPECT_EQ(get_outcome(make_presigned_v2_call("PUT", 7 * 24h)), "200");
   EXPECT_EQ(get_outcome(make_presigned_v2_call("GET", 100 * 24h)), "200");
-  const Call form = make_v4_form(100 * 24h);
+  EXPECT_EQ(get_outcome(make_v4_form(8 * 24h)), "AccessDenied");
+  const Call form = make_v4_form(7 * 24h);
   simulator.run_for(1h);
   EXPECT_EQ(get_outcome(form), "204");
 }
