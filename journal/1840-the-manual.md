@@ -20,6 +20,13 @@ diagram, and many pages gave rules without the problem that they solve. "Window"
 - One figure that no other entry has. All gateways together send a sequencer one report per 40 µs, and a thread may run four reports ahead of its part. With 1,200 gateway threads the
   stripe-read p99 was 4.2 ms, against 3.2 ms with 8 (simulator, 12 nodes at 60% load, `tests/scheduling/scenarios/reservations/gateway-threads.toml`).
 
+## Length
+
+The aim was not to grow. It was missed: see the table, in words as `wc -w` counts them. Stating each problem before its rules took about as many words as the removed constants and figures had.
+The growth is the glossary, the index, the guides for tenants, and this release's new mechanisms and known issues. The proofs in the fault model are 1,200 words that could move here, but known issues refer to them.
+
+LENGTH
+
 ## False statements
 
 | It said | In fact |
@@ -28,4 +35,5 @@ diagram, and many pages gave rules without the problem that they solve. "Window"
 | "`tests/` mirrors `src/`" | Only at the top level. There is no `tests/server/gateway`. |
 | A hung device takes its node down after 5 s | Only if it holds the index. Otherwise one disk fails, after 10 s. Likewise, only a failed sync of the index fails all disks. |
 | Large writes can pass a limit by under 1% | `LimitScenario.StripesThatFinishOutOfOrderCountAtTheirOwnPrices` requires that they do not. |
+| A source directory depends only on those above it in the table | `net` and `control` include `scheduling/resources`, which includes `control`. |
 | "Both [runtimes] model the disks" | A disk can be a device in both. |
