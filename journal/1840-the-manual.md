@@ -23,9 +23,12 @@ diagram, and many pages gave rules without the problem that they solve. "Window"
 ## Length
 
 The aim was not to grow. It was missed: see the table, in words as `wc -w` counts them. Stating each problem before its rules took about as many words as the removed constants and figures had.
-The growth is the glossary, the index, the guides for tenants, and this release's new mechanisms and known issues. The proofs in the fault model are 1,200 words that could move here, but known issues refer to them.
+The growth is the glossary, the index, the guides for tenants and operators, and this release's new mechanisms and known issues. The proofs in the fault model could move here, but known issues refer to them.
 
-LENGTH
+| Pages | d0be6a75 | 0.7.0 |
+|---|---|---|
+| Developer pages and promises | 23,600 | 24,800 |
+| All of `docs/`, with the known issues | 38,300 | 47,800 |
 
 ## False statements
 
