@@ -1086,6 +1086,16 @@ TEST_F(KnownIssueTwoCellQuota, CountsACellThatRanBesideRestartedNodesWithoutACon
   EXPECT_NONFATAL_FAILURE(expect_refusal(status), "OK");
 }
 
+TEST_F(KnownIssueTwoCellQuota, FirstQuotaThatIsSetDuringTheOutageCountsTheCellsLastWrites) {
+  set_quota(std::nullopt);
+  run_for(1min);
+  add_objects(100);
+  kill_cell();
+  set_quota_during_outage(100 * kSmallLayout.modeled_size);
+  const Status status = try_available_write();
+  EXPECT_NONFATAL_FAILURE(expect_refusal(status), "OK");
+}
+
 using KnownIssueLastDelete = TwoCellQuotaTest;
 
 TEST_F(KnownIssueLastDelete, CountsIfItsGroupFailsAtOnce) {

@@ -32,11 +32,12 @@ class TenantReportTest : public OverviewTest {
     }
   }
 
-  Task<> write_objects(TenantId tenant, std::string key) {
+  Task<> write_objects(TenantId tenant, std::string key, std::uint8_t class_index = 0) {
     constexpr Layout kLargeLayout{600, kStripeSize};
     Runtime& runtime = cluster.get_gateway_process(0);
     while (true) {
-      const RequestContext context{.tenant = tenant, .deadline = runtime.now() + 30s, .must_wait = true};
+      const RequestContext context{
+          .tenant = tenant, .deadline = runtime.now() + 30s, .must_wait = true, .traffic_class = class_index};
       auto writer = co_await cluster.get_gateway(0).get_objects().create_object(context, key, kLargeLayout);
       Status status = writer.status();
       if (status.ok()) status = co_await (*writer)->write_stripe(0, Bytes(kLargeLayout.size, 'x'), context.deadline);
@@ -111,6 +112,20 @@ TEST_F(KnownIssueTenantReport, ShowsAShortfallThatEndsWithinASecond) {
   send_requests(5s);
   const double ratio = fetch_service("web").reservation_window.value().get_ratio();
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(ratio, 0.99), "ratio");
+}
+
+TEST_F(KnownIssueTenantReport, ShowsNoShortfallOfLargeWritesAtAClassLimit) {
+  start_tenant("writer", {.reservation = 60}, 0);
+  const TenantChange change{.action = TenantAction::kSetClass,
+                            .name = "writer",
+                            .traffic_class = ClassChange{.name = "batch", .limit = ClassRate{48, false}}};
+  ASSERT_TRUE(cluster.get_simulator().run_task(cluster.get_admin().change_tenants({change})).ok());
+  run_for(2s);
+  for (int count = 0; count < 4; ++count)
+    cluster.get_gateway_process(0).spawn(write_objects(find_tenant_id("writer"), make_key(count), /*class_index=*/1));
+  run_for(45s);
+  const double ratio = fetch_service("writer").reservation_window.value().get_ratio();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(ratio, 0.99), "ratio");
 }
 
 TEST_F(KnownIssueTenantReport, NamesACauseForWaitsAtTheDisks) {

@@ -155,7 +155,7 @@ TEST_F(UnnoticedRollbackTest, AFormerMemberRevivesNoDeletedObjectOfAnAbandonedGr
   run_for(30s);
   delete_value();
   restart_writer();
-  for (NodeId node = 0; node < config_.node_count; ++node) {
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
     if (node != former_member) restart_node(node, RestartDisk::kEmpty);
   }
   run_for(15s);
