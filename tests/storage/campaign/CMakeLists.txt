@@ -65,3 +65,10 @@ foreach(seed 587 1564)
   set_tests_properties(KnownIssueCopiedVolume.forks_seed_${seed}
                        PROPERTIES LABELS campaign PASS_REGULAR_EXPRESSION "status beside foreign volumes: .* rolled back")
 endforeach()
+
+# A tenant deletes objects in groups that the gateways reach, but that a partition has frozen in the usage ledger.
+foreach(seed 900360 900452)
+  add_test(NAME KnownIssueFrozenDeletes.quotas_seed_${seed} COMMAND fault_campaign --first-seed ${seed} --part quotas)
+  set_tests_properties(KnownIssueFrozenDeletes.quotas_seed_${seed}
+                       PROPERTIES LABELS campaign PASS_REGULAR_EXPRESSION "was refused below its quota")
+endforeach()
