@@ -7,7 +7,7 @@
 #include "control/placement/cluster_map.h"
 #include "net/rpc/message_type.h"
 
-// The requests of `tierq disk`. See docs/operators/operations.md, "Disks".
+// The requests of `tierq disk`. See docs/operators/disks.md, "Disks".
 namespace tierq {
 
 enum class DiskAction : std::uint8_t {
