@@ -8,7 +8,7 @@ from pathlib import Path
 from matplotlib import pyplot  # type: ignore
 
 COLORS = ["#0072b2", "#e69f00", "#009e73", "#cc79a7", "#777777"]
-LATENCY_TICKS_MS = [5, 10, 20, 50, 100, 200]
+LATENCY_TICKS_MS = [5, 10, 20, 50, 100]
 
 
 def main() -> None:
