@@ -29,7 +29,7 @@ def main() -> None:
         line.set_label(f"{policy}\n{statistics.median(run[0] for run in runs):.1f} GB/s")
     fault_time = runs[0][1]
     axes.axvline(fault_time, color="black", linestyle=":", linewidth=1)
-    axes.text(fault_time + 0.5, 0.95, "A node is killed", transform=axes.get_xaxis_transform())
+    axes.text(fault_time + 0.5, 0.02, "A node is killed", transform=axes.get_xaxis_transform())
     axes.set(xlabel="Time, s", ylabel="Stripe-read p99 of each second, ms", yscale="log", xlim=(0, len(latencies)))
     axes.set_yticks(LATENCY_TICKS_MS, map(str, LATENCY_TICKS_MS))
     axes.minorticks_off()
