@@ -94,9 +94,13 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
                                     std::string_view request_id) {
   Result<Request> request = Request::parse(exchange.get_request(), domains_);
   if (!request.ok()) co_return request.status();
+  // The exchange may not know the arrival, or miss a pause during which the request's body went on arriving.
+  const auto get_arrival_time = [&] {
+    return std::min(exchange.get_arrival_time(), runtime_.now() - objects_.get_recent_pause());
+  };
   if (request->get_head().method == "OPTIONS") {
-    const Status status = co_await check_preflight(*request, authenticator_, access_, heartbeat.get_common_head(),
-                                                   exchange.get_arrival_time());
+    const Status status =
+        co_await check_preflight(*request, authenticator_, access_, heartbeat.get_common_head(), get_arrival_time());
     co_return status.ok() ? co_await send_response(exchange, heartbeat, {}, wait, request_id) : status;
   }
   const auto form = is_form_upload(*request) ? std::make_unique<FormUpload>(exchange) : nullptr;
@@ -109,9 +113,7 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
                                              : authenticator_.authenticate_request(*request, runtime_.get_wall_time());
   if (!identity.ok()) co_return identity.status();
   const std::optional<UnconfirmedKeys> unconfirmed_keys = objects_.get_unconfirmed_keys(identity->secret_key);
-  // The exchange may miss a pause during which the request's body went on arriving.
-  const Result<RequestOptions> options = parse_request_options(
-      *request, std::min(exchange.get_arrival_time(), runtime_.now() - objects_.get_recent_pause()));
+  const Result<RequestOptions> options = parse_request_options(*request, get_arrival_time());
   if (!options.ok()) co_return options.status();
   // Until its turn, the request holds nothing of its tenant's shares. It keeps half of its time for the rest.
   const TimePoint now = runtime_.now();
