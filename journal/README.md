@@ -670,3 +670,4 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1845](1845-figures-of-0.7.0.md) The figures of 0.7.0, against 0.6.0
 - [1846](1846-figures-of-earlier-versions.md) Figures of 0.5.0 and 0.6.0
 - [1855](1855-release-checks-of-0.7.0.md) The release checks of 0.7.0: soaks, fresh seeds, upgrades and regression cases
+- [1803](1803-the-schedulers-checks-of-0.7.0.md) The scheduler's checks of 0.7.0
