@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(tierq VERSION 0.7.0 LANGUAGES CXX)
+project(tierq VERSION 0.8.0 LANGUAGES CXX)
 
 # A project that embeds tierq gets the scheduler library alone.
 option(TIERQ_QOS_ONLY "Build only tierq::qos, which needs nothing but a C++20 compiler" OFF)

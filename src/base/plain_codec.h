@@ -22,7 +22,7 @@
 namespace tierq::wire {
 
 // As a field of a stored struct: the fields after it were added by storage format 4. The plain encoding omits them, and
-// base/codec.h selects another one if they are used. Set them only once `ClusterMap::is_upgrade_finalized`.
+// base/codec.h selects another one if they are used. Set them only once `ClusterMap::has_format4`.
 struct Format4Marker {
   friend auto operator<=>(Format4Marker, Format4Marker) = default;
 };

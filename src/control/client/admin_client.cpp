@@ -186,12 +186,15 @@ Task<Status> AdminClient::set_maintenance(NodeId node, std::optional<Duration> m
 }
 
 Task<Status> AdminClient::finalize_upgrade() {
-  const Status status = (co_await call_leader(control::FinalizeUpgrade{runtime_.get_random().draw_bits()})).status();
-  if (!absl::IsUnimplemented(status)) co_return status;
-  const Result<std::string> address = co_await get_leader_address();
-  if (!address.ok()) co_return address.status();
+  Status status = (co_await call_leader(control::FinalizeUpgrade{runtime_.get_random().draw_bits()})).status();
+  if (!status.ok() && !absl::IsUnimplemented(status)) co_return status;
+  // A leader of 0.7.0 reports success for its own format.
+  const Result<ClusterStatus> cluster = co_await get_status();
+  if (!cluster.ok()) co_return cluster.status();
+  const UpgradeStatus upgrade = cluster->get_upgrade();
+  if (upgrade.is_finalized) co_return absl::OkStatus();
   co_return absl::FailedPreconditionError(
-      fmt::format("cannot finalize the upgrade: the controller at {} runs 0.6.0", *address));
+      fmt::format("cannot finalize the upgrade: {}", fmt::join(upgrade.blockers, "; ")));
 }
 
 Task<Result<Bytes>> AdminClient::fetch_backup() {

@@ -90,7 +90,7 @@ std::vector<std::string> list_shed_classes(const ClusterStatus& status, double c
 void count_blocked_groups(const ClusterMap& map, CapacityPlan& plan) {
   const bool lacks_nodes = std::cmp_less(std::ranges::count_if(map.nodes, &NodeInfo::up), kMinWriteNodeCount);
   // Temporary members need a read quorum to catch up from.
-  const std::size_t max_absent_count = map.is_upgrade_finalized() ? kGroupSize - kReadQuorum : kMaxAbsentMemberCount;
+  const std::size_t max_absent_count = map.has_format4() ? kGroupSize - kReadQuorum : kMaxAbsentMemberCount;
   for (const Group& group : map.groups) {
     std::size_t absent_count = 0;
     std::size_t shard_count = 0;

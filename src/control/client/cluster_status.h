@@ -55,6 +55,7 @@ struct FailureOutlook {
 struct UpgradeStatus {
   bool is_finalized = false;
   std::vector<std::string> blockers;  // Each names a running process that a finalized cluster would refuse, and why.
+  bool knows_format6 = false;         // False from a leader of release 0.7.0, whose other fields describe format 4.
 };
 
 enum class RolloutPhase : std::uint8_t { kRunning, kStopped, kFinished, kMaxValue = kFinished };
@@ -144,7 +145,8 @@ struct ClusterStatus {
   }
 
   [[nodiscard]] UpgradeStatus get_upgrade() const {
-    return upgrade.value_or(UpgradeStatus{.blockers = {"the controller at " + leader_address + " runs 0.6.0"}});
+    if (upgrade && upgrade->knows_format6) return *upgrade;
+    return {.blockers = {"the controller at " + leader_address + (upgrade ? " runs 0.7.0" : " runs 0.6.0")}};
   }
 
   [[nodiscard]] std::string_view get_state_name() const { return is_degraded ? "degraded" : "ok"; }

@@ -1,6 +1,7 @@
 #include "control/client/map_client.h"
 
 #include <set>
+#include "control/client/release_check.h"
 
 #include "control/client/feed_watcher.h"
 #include "control/placement/map_delta.h"
@@ -52,7 +53,8 @@ class MapClient::Updater final : private FeedSink {
       link_.set_cluster_id(owner_.map_.cluster_id);
       source_.set_lineage(reader_.get_lineage());
       owner_.client_.get_runtime().set_io_time(owner_.map_.disk_profile.io_time);
-      if (owner_.map_.is_upgrade_finalized() && !owner_.map_.groups.empty()) owner_.client_.refuse_earlier_releases();
+      if (!owner_.map_.groups.empty())
+        owner_.client_.refuse_earlier_releases(get_min_release_number(owner_.map_.format_version));
       owner_.peers_.resize(owner_.map_.nodes.size());
       // A listener may add further ones.
       for (const auto& listener : std::vector(owner_.listeners_)) listener();

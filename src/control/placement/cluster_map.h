@@ -23,9 +23,11 @@ using NodeId = std::uint16_t;
 // Index into `ClusterMap::groups`.
 using GroupId = std::uint32_t;
 
-// The storage format of a cluster that version 0.6.0 has run, until `tierq upgrade finalize`.
-inline constexpr std::uint32_t kPreviousFormatVersion = 3;
-inline constexpr std::uint32_t kCurrentFormatVersion = 4;
+// A cluster keeps the storage format of the release that created or last finalized it, until `tierq upgrade finalize`.
+// Format 5 is that of a node's storage in a cluster of format 4.
+inline constexpr std::uint32_t kPreviousFormatVersion = 3;     // Version 0.6.0.
+inline constexpr std::uint32_t kAddedFieldsFormatVersion = 4;  // Version 0.7.0.
+inline constexpr std::uint32_t kCurrentFormatVersion = 6;
 
 inline constexpr std::size_t kMaxDiskCount = 255;  // Of one node.
 
@@ -183,6 +185,9 @@ struct ClusterMap {
   [[nodiscard]] std::size_t get_initial_group_count() const { return groups.size() >> split.count; }
 
   // Until then, no process stores or requires anything that version 0.6.0 cannot read or answer.
+  [[nodiscard]] bool has_format4() const { return format_version >= kAddedFieldsFormatVersion; }
+
+  // Until then, no process stores or requires anything that version 0.7.0 cannot read or answer.
   [[nodiscard]] bool is_upgrade_finalized() const { return format_version >= kCurrentFormatVersion; }
 
   // The last epoch in which a member of the group was replaced or restarted, or the group was split. A node votes only

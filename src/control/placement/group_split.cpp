@@ -18,7 +18,7 @@ bool needs_split(const ClusterMap& map, std::uint32_t groups_per_disk) {
   std::size_t disk_count = 0;
   for (const NodeInfo& node : map.nodes) disk_count += is_node_eligible(node) ? count_working_disks(node) : 0;
   const auto slot_count = static_cast<double>(map.groups.size() * kGroupSize);
-  return map.is_upgrade_finalized() && !map.groups.empty() && 2 * map.groups.size() <= kMaxGroupCount &&
+  return map.has_format4() && !map.groups.empty() && 2 * map.groups.size() <= kMaxGroupCount &&
          slot_count < kMinSlotFraction * groups_per_disk * static_cast<double>(disk_count);
 }
 

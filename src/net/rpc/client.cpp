@@ -102,7 +102,7 @@ void Peer::finish_handshake(const Frame& frame) {
     fail_authentication(status);
     return;
   }
-  is_earlier_release_ = challenge.release_number < kReleaseNumber;
+  server_release_number_ = challenge.release_number;
   const std::unique_ptr<Handshake> handshake = std::move(handshake_);
   send_connection_frame(
       ClientProof{compute_handshake_mac(client_.secret_, MacRole::kClient, handshake->hello, challenge)});
@@ -126,7 +126,7 @@ Status Peer::verify_challenge(const Challenge& challenge) const {
                                                                                   : "tenant's key",
         address_));
   }
-  if (client_.refuses_earlier_releases_ && challenge.release_number < kReleaseNumber) {
+  if (challenge.release_number < client_.min_release_number_) {
     return absl::UnauthenticatedError(
         fmt::format("the server at {} runs an earlier release, but the upgrade is finalized", address_));
   }
@@ -222,10 +222,11 @@ Status Peer::make_connection_error() const {
                                                            : get_message(authentication_error_));
 }
 
-void Client::refuse_earlier_releases() {
-  if (std::exchange(refuses_earlier_releases_, true)) return;
+void Client::refuse_earlier_releases(std::uint32_t min_release_number) {
+  if (min_release_number <= min_release_number_) return;
+  min_release_number_ = min_release_number;
   for (auto& [key, peer] : peers_) {
-    if (peer.is_earlier_release_) peer.handle_close();
+    if (peer.server_release_number_.value_or(min_release_number) < min_release_number) peer.handle_close();
   }
 }
 

@@ -111,9 +111,9 @@ class Peer final : private ConnectionHandler {
   TimePoint last_ping_time_ = TimePoint::min();
   TimePoint unanswered_ping_time_ = kNever;  // The first ping after the last reply to one.
   RoundTripEstimator round_trip_;
-  bool is_protected_ = false;        // The connection is encrypted, or need not be.
-  bool failed_ = false;              // No frame has arrived since a connection ended.
-  bool is_earlier_release_ = false;  // Of the server, at the last handshake.
+  bool is_protected_ = false;                           // The connection is encrypted, or need not be.
+  bool failed_ = false;                                 // No frame has arrived since a connection ended.
+  std::optional<std::uint32_t> server_release_number_;  // At the last handshake.
   std::uint64_t disconnect_count_ = 0;
   Status authentication_error_;
 };
@@ -145,8 +145,8 @@ class Client {
     return peers_.try_emplace({address, server_name}, *this, address, server_name).first->second;
   }
 
-  // Closes the connections to servers of earlier releases, and accepts no further ones.
-  void refuse_earlier_releases();
+  // Closes the connections to servers of releases before `min_release_number`, and accepts no further ones.
+  void refuse_earlier_releases(std::uint32_t min_release_number);
 
   // For tests that imitate another release.
   void set_release_number(std::uint32_t number) { release_number_ = number; }
@@ -177,7 +177,7 @@ class Client {
   Bytes buffer_;
   std::uint64_t call_count_ = 0;
   std::uint32_t release_number_ = kReleaseNumber;
-  bool refuses_earlier_releases_ = false;
+  std::uint32_t min_release_number_ = 0;
 };
 
 template <typename Request>

@@ -17,7 +17,7 @@ inline constexpr std::size_t kNonceSize = 16;
 
 // The minor version of this release. Releases up to 0.6.0 send no number, which decodes as 0. No MAC covers it, because
 // those releases could not verify that MAC. It grants no access.
-inline constexpr std::uint32_t kReleaseNumber = 7;
+inline constexpr std::uint32_t kReleaseNumber = 8;
 
 using Mac = std::array<std::uint8_t, 32>;
 

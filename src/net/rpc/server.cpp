@@ -157,7 +157,7 @@ class Server::Session final : public ConnectionHandler {
 
   Status check_release(Access access, MessageType type, std::string_view body) {
     if (!earlier_release_host_ || access == Access::kPublic || !server_.check_release_) return absl::OkStatus();
-    Status status = server_.check_release_({type, body, *earlier_release_host_});
+    Status status = server_.check_release_({type, body, *earlier_release_host_, client_release_number_});
     if (!status.ok() && !std::exchange(has_logged_refusal_, true))
       server_.runtime_.get_logger().warn("refusing a process on {}: {}", *earlier_release_host_, get_message(status));
     return status;
@@ -172,6 +172,7 @@ class Server::Session final : public ConnectionHandler {
       return "the peer expects another server at this address";
     }
     greeted_ = true;
+    client_release_number_ = hello.release_number;
     if (hello.release_number < kReleaseNumber) earlier_release_host_ = connection_->get_peer_host();
     lacks_encryption_ = connection_->needs_encryption();
     if (hello.nonce.empty()) return nullptr;
@@ -235,6 +236,7 @@ class Server::Session final : public ConnectionHandler {
   std::size_t partial_frame_size_ = 0;
   std::size_t buffer_size_ = 0;                      // Counted in `anonymous_buffer_size_`.
   std::optional<std::string> earlier_release_host_;  // Set if the client runs an earlier release.
+  std::uint32_t client_release_number_ = 0;
   bool has_logged_refusal_ = false;
   bool greeted_ = false;
   bool lacks_encryption_ = false;

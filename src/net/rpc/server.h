@@ -79,6 +79,7 @@ struct EarlierReleaseRequest {
   MessageType type;
   std::string_view body;
   std::string_view client_host;
+  std::uint32_t release_number = 0;
 };
 
 // Accepts connections and dispatches their requests. A malformed frame, or a request that the connection may not send,

@@ -77,7 +77,7 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
 }
 
 void NodeServices::handle_map_change(const MapChanges& changes) {
-  if (state_.maps.get_map().is_upgrade_finalized()) records_.enable_format4();
+  if (state_.maps.get_map().has_format4()) records_.enable_format4();
   if (const ClusterMap& map = state_.maps.get_map(); map.split.count != records_.get_layout().get_split_count()) {
     records_.apply_split(GroupLayout(map));
     voted_epochs_.handle_split();

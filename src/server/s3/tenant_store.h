@@ -47,6 +47,7 @@ class TenantStore {
   [[nodiscard]] Runtime& get_runtime() const { return runtime_; }
   [[nodiscard]] TenantId get_tenant() const { return tenant_; }
   [[nodiscard]] bool is_listing_available() const { return objects_.is_listing_available(); }
+  [[nodiscard]] bool has_format4() const { return objects_.has_format4(); }
   [[nodiscard]] bool is_upgrade_finalized() const { return objects_.is_upgrade_finalized(); }
   [[nodiscard]] bool has_quota() const { return objects_.has_quota(tenant_); }
   UniqueId generate_id();

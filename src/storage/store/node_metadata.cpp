@@ -16,10 +16,10 @@ Result<std::optional<NodeMetadata>> load_node_metadata(Storage& storage) {
   if (!encoded) return std::nullopt;
   std::string_view input = *encoded;
   std::uint32_t format_version = 0;
-  if (wire::consume_encoded(input, format_version) && format_version > kLogFormatVersion) {
+  if (wire::consume_encoded(input, format_version) && format_version > kCurrentFormatVersion) {
     return absl::FailedPreconditionError(
         fmt::format("the storage has format version {}, but this program reads up to version {}", format_version,
-                    kLogFormatVersion));
+                    kCurrentFormatVersion));
   }
   std::optional<NodeMetadata> metadata = wire::decode<NodeMetadata>(*encoded);
   if (!metadata) return absl::DataLossError("the stored node metadata is malformed");

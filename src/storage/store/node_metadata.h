@@ -8,8 +8,7 @@
 
 namespace tierq {
 
-// The format of a node's storage in a finalized cluster. It adds the disks' logs to format 4, which was released
-// without.
+// The format of a node's storage in a cluster of format 4, to which it adds the disks' logs.
 inline constexpr std::uint32_t kLogFormatVersion = 5;
 
 // The identity of a node's storage.
@@ -21,7 +20,7 @@ struct NodeMetadata {
   Duration last_scrub_time{};            // Wall time since the Unix epoch.
 };
 
-// Yields no value for empty storage. Fails if the format version is above `kLogFormatVersion`. One below
+// Yields no value for empty storage. Fails if the format version is above `kCurrentFormatVersion`. One below
 // `kPreviousFormatVersion` is raised to that, and must be stored before anything else: an older program would misread
 // what this one writes.
 Result<std::optional<NodeMetadata>> load_node_metadata(Storage& storage);

@@ -37,6 +37,7 @@ class MemoryObjectService final : public ObjectService {
   ResourceScheduler& get_resources() override { return resources_; }
   [[nodiscard]] WriteEpochs get_write_epochs() const override;
   [[nodiscard]] bool is_listing_available() const override { return has_all_quorums; }
+  [[nodiscard]] bool has_format4() const override { return is_finalized; }
   [[nodiscard]] bool is_upgrade_finalized() const override { return is_finalized; }
   [[nodiscard]] bool has_quota(TenantId /*tenant*/) const override { return has_quotas; }
   [[nodiscard]] bool is_usage_counted(TenantId /*tenant*/, TimePoint /*time*/) const override {

@@ -89,7 +89,7 @@ TEST_F(FinalizationTest, RaisesTheFormatOfEveryStoreAlsoOfANodeThatWasDown) {
   ASSERT_TRUE(cluster_->restart_process(cluster_->get_node_process(0)).ok());
   ASSERT_TRUE(cluster_->restart_process(cluster_->get_node_process(1)).ok());
   ASSERT_TRUE(cluster_->wait_until_serving().ok());
-  for (NodeId node = 0; node < 9; ++node) EXPECT_EQ(read_format_version(node), 5);
+  for (NodeId node = 0; node < 9; ++node) EXPECT_EQ(read_format_version(node), 6);
 }
 
 TEST_F(FinalizationTest, RefusesThePreviousReleaseAlsoOnItsOpenConnections) {

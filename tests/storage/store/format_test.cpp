@@ -121,10 +121,10 @@ TEST_F(FormatTest, RaisesOlderFormatVersion) {
 
 TEST_F(FormatTest, RefusesNewerFormatVersion) {
   WriteBatch batch;
-  stage_node_metadata(batch, {.format_version = 6});
+  stage_node_metadata(batch, {.format_version = 7});
   ASSERT_TRUE(disk_.apply_batch(batch).ok());
   EXPECT_EQ(get_message(load_node_metadata(storage_).status()),
-            "the storage has format version 6, but this program reads up to version 5");
+            "the storage has format version 7, but this program reads up to version 6");
 }
 
 TEST_F(FormatTest, HashesKeysToGroups) {

@@ -94,7 +94,7 @@ Result<WriteClaims::Reply> RateLimitArbiter::write_claims(const WriteClaims& req
 Result<CopyClaims::Reply> RateLimitArbiter::copy_claims(const CopyClaims& request) {
   if (Status status = check_epoch(request.header.epoch); !status.ok()) return status;
   if (!is_voting_ && !stored_table_) {
-    if (!maps_.get_map().is_upgrade_finalized()) return make_not_voting_error();
+    if (!maps_.get_map().has_format4()) return make_not_voting_error();
     return CopyClaims::Reply{.has_table = false};
   }
   const ClaimTable& table = stored_table_ ? *stored_table_ : table_;
@@ -123,8 +123,7 @@ Task<> RateLimitArbiter::catch_up() {
     if (co_await copy_from_members()) break;
     // The gateways get no limit share for two steps after `history_start_`, so the other members have one more to
     // return.
-    const Duration timeout =
-        maps_.get_map().is_upgrade_finalized() ? kHoldDuration + qos::kProfileStep : kClaimLifetime;
+    const Duration timeout = maps_.get_map().has_format4() ? kHoldDuration + qos::kProfileStep : kClaimLifetime;
     if (synced_time < runtime_.now() - timeout) {
       history_start_ = std::max(history_start_, synced_time + kHoldDuration);
       break;
@@ -170,7 +169,7 @@ Task<bool> RateLimitArbiter::copy_from_members() {
   }
   if ((complete & ~not_voting).count() >= kMajority) co_return true;
   // An absent member may hold the only copy of a claim. Before an upgrade is finalized, waiting would take a window.
-  if (maps_.get_map().is_upgrade_finalized() && complete.count() < kGroupSize - 1) co_return false;
+  if (maps_.get_map().has_format4() && complete.count() < kGroupSize - 1) co_return false;
   if ((complete & ~without_table).count() + (stored_table_ ? 1 : 0) < kRecoveryQuorum) co_return false;
   const TimePoint now = runtime_.now();
   for (ClaimList page = recovered.copy_claims(0, now); !page.empty();

@@ -100,7 +100,7 @@ void RateLimitClient::update_limit_share(Entry& entry, TimePoint now) const {
   const double factor = std::exchange(entry.limit_share_nanoseconds, nanoseconds) / nanoseconds;
   if (factor < 1) entry.account->scale_history(factor, now);
   // The headroom of a gateway of version 0.6.0 would fill the short intervals.
-  if (!maps_.get_map().is_upgrade_finalized()) return;
+  if (!maps_.get_map().has_format4()) return;
   const TimePoint history_start = entry.session->get_history_start();
   entry.account->set_capacities(entry.limit.compute_capacities(history_start, now),
                                 history_start <= now - qos::kPromiseWindow);

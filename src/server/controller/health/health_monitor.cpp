@@ -173,7 +173,7 @@ void HealthMonitor::describe_nodes(ClusterStatus& status) const {
     if (!report->is_speed_measured) ++status.unmeasured_node_count;
     status.verification_age = std::max(status.verification_age, report->verification_age);
     // Version 0.6.0 begins a pass only once it is overdue, and the warning would hold up a rolling upgrade.
-    if (report->is_scrub_overdue && map_.is_upgrade_finalized()) ++status.scrub_overdue_node_count;
+    if (report->is_scrub_overdue && map_.has_format4()) ++status.scrub_overdue_node_count;
   }
 }
 

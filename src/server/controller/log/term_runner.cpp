@@ -116,7 +116,7 @@ Task<> TermRunner::run_term() {
 Task<bool> TermRunner::renew_term() {
   const ClusterMap& map = state_.get_map();
   const auto is_down = [](const NodeInfo& node) { return !node.address.empty() && !node.up && !node.out; };
-  if (map.is_upgrade_finalized() && state_.get_map_feed().get_history().lineage.served_version < map.epoch &&
+  if (map.has_format4() && state_.get_map_feed().get_history().lineage.served_version < map.epoch &&
       std::ranges::any_of(map.nodes, is_down) && rollback_detector_.find_served_epoch() == map.epoch) {
     return append_change({.history = HistoryChange{.served_epoch = map.epoch}});
   }
@@ -162,7 +162,7 @@ Task<bool> TermRunner::verify_suspicions() {
 Task<bool> TermRunner::append_change(StateChange change) {
   if (!change.history) change.history.emplace();
   change.history->term_id = term_id_;
-  if (change.map && state_.get_map().is_upgrade_finalized())
+  if (change.map && state_.get_map().has_format4())
     change.history->served_epoch = rollback_detector_.find_served_epoch();
   return log_.append_entry(wire::encode(change));
 }

@@ -21,7 +21,7 @@ Status check_change(const ClusterMap& map, DiskId disk, DiskAction action) {
     return absl::NotFoundError(fmt::format("node {} has no disk {}: its {} disks count from 0", disk.node, disk.index,
                                            map.nodes[disk.node].disks.size()));
   }
-  if (map.is_upgrade_finalized()) return absl::OkStatus();
+  if (map.has_format4()) return absl::OkStatus();
   return absl::FailedPreconditionError("no disk can be changed yet: run `tierq upgrade finalize` first");
 }
 
@@ -108,7 +108,7 @@ Task<> answer_disk_listing(rpc::Client& client, const ClusterMap& map, const Rep
   std::map<DiskId, DiskStatus> disks = describe_disks(map, reports, request.node);
   rpc::CallSet<control::ListVolumes> calls(client);
   for (const auto& [id, disk] : disks) {
-    if (id.index != 0 || !disk.is_node_up || !map.is_upgrade_finalized()) continue;
+    if (id.index != 0 || !disk.is_node_up || !map.has_format4()) continue;
     calls.start_call(id.node, get_node_peer(client, map, id.node), {});
   }
   for (const TimePoint deadline = client.get_runtime().now() + kNodeTimeout; calls.get_pending_count() > 0;) {

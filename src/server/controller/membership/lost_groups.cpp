@@ -50,7 +50,7 @@ std::vector<LostGroup> list_lost_groups(const ClusterMap& map, const MemberRepor
 
 Status abandon_groups(MapEditor& editor, const MemberReports& reports, const std::vector<GroupId>& ids) {
   const ClusterMap& map = editor.get_map();
-  if (!map.is_upgrade_finalized())
+  if (!map.has_format4())
     return absl::FailedPreconditionError("no group can be abandoned yet: run `tierq upgrade finalize` first");
   for (const GroupId id : ids) {
     if (Status status = check_abandonable(map, reports, id); !status.ok()) return status;

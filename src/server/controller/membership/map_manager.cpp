@@ -151,7 +151,7 @@ void MapManager::record_heartbeat(control::Heartbeat heartbeat) {
   const NodeId id = heartbeat.identity.id;
   detector_.record_heartbeat(id);
   // A node may have registered before the finalization, when the map could not store its zone.
-  if (get_map().is_upgrade_finalized() && get_map().nodes[id].zone != heartbeat.identity.zone) {
+  if (get_map().has_format4() && get_map().nodes[id].zone != heartbeat.identity.zone) {
     changed_zones_[id] = heartbeat.identity.zone;
     request_plan();
   }
@@ -240,7 +240,7 @@ std::set<NodeId> MapManager::list_declared_lost_nodes() const {
 std::set<NodeId> MapManager::list_absent_nodes() const {
   std::set<NodeId> nodes;
   std::size_t faulty_count = 0;
-  for (std::size_t index = 0; index < state_.get_map().nodes.size() && get_map().is_upgrade_finalized(); ++index) {
+  for (std::size_t index = 0; index < state_.get_map().nodes.size() && get_map().has_format4(); ++index) {
     const auto id = static_cast<NodeId>(index);
     const NodeInfo& node = get_map().nodes[id];
     if (node.address.empty()) continue;

@@ -50,7 +50,7 @@ Status drain_node(MapEditor& editor, NodeId id) {
 }
 
 Status declare_node_lost(MapEditor& editor, NodeId id) {
-  if (!editor.get_map().is_upgrade_finalized())
+  if (!editor.get_map().has_format4())
     return absl::FailedPreconditionError("no node can be declared lost yet: run `tierq upgrade finalize` first");
   if (editor.get_map().nodes[id].up)
     return absl::FailedPreconditionError(fmt::format("node {} is up, so it is not lost: drain it instead", id));

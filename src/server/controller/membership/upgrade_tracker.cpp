@@ -44,10 +44,12 @@ bool is_obsolete(const rpc::EarlierReleaseRequest& request) {
 
 // Earlier releases show the text of kUnauthenticated when they find no leader, and that of no other code.
 Status UpgradeTracker::check_request(const rpc::EarlierReleaseRequest& request) {
-  if (is_finalized()) return absl::UnauthenticatedError(kFinalizedReleaseError);
+  // A state without groups may stand in for a lost etcd, whose cluster need not be finalized.
+  if (!map_.groups.empty() && request.release_number < get_min_release_number(map_.format_version))
+    return absl::UnauthenticatedError(kFinalizedReleaseError);
   if (is_obsolete(request)) return absl::UnauthenticatedError(kObsoleteReleaseError);
   if (const std::optional<std::string> sender = identify_sender(request))
-    blocker_expiries_[*sender + " runs 0.6.0"] = runtime_.now() + kBlockerTimeout;
+    blocker_expiries_[*sender + " runs " + get_release_name(request.release_number)] = runtime_.now() + kBlockerTimeout;
   return absl::OkStatus();
 }
 
@@ -58,7 +60,7 @@ void UpgradeTracker::update_role(bool is_leader) {
 }
 
 UpgradeStatus UpgradeTracker::get_status() const {
-  UpgradeStatus status{.is_finalized = map_.is_upgrade_finalized()};
+  UpgradeStatus status{.is_finalized = map_.is_upgrade_finalized(), .knows_format6 = true};
   for (const auto& [description, expiry] : blocker_expiries_) status.blockers.push_back(description);
   if (status.blockers.size() > kMaxListedBlockerCount) {
     status.blockers.resize(kMaxListedBlockerCount);

@@ -21,9 +21,6 @@ class UpgradeTracker {
   // Call at every tick. Only a leader hears from all processes.
   void update_role(bool is_leader);
 
-  // False for a state without groups. That may stand in for a lost etcd, whose cluster need not be finalized.
-  [[nodiscard]] bool is_finalized() const { return map_.is_upgrade_finalized() && !map_.groups.empty(); }
-
   [[nodiscard]] UpgradeStatus get_status() const;
 
   // Fails with kFailedPrecondition and names the blockers, or with kUnavailable while some may be unknown.

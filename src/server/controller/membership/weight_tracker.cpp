@@ -60,7 +60,7 @@ WeightTracker::WeightTracker(const ClusterMap& map) {
 
 bool WeightTracker::take_sample(const ClusterMap& map, const ReportTable& reports, std::uint64_t stored_bytes,
                                 TimePoint now) {
-  if (!map.is_upgrade_finalized() || now < sample_time_) return false;
+  if (!map.has_format4() || now < sample_time_) return false;
   sample_time_ = now + kSampleInterval;
   const DiskValues speeds = list_comparable_speeds(map, reports);
   std::vector<DiskId> measured_disks;
@@ -105,7 +105,7 @@ bool WeightTracker::take_sample(const ClusterMap& map, const ReportTable& report
 
 void WeightTracker::update_weights(MapEditor& editor, const ReportTable& reports, TimePoint now) {
   const ClusterMap& map = editor.get_map();
-  if (!map.is_upgrade_finalized()) return;
+  if (!map.has_format4()) return;
   for (std::size_t node = 0; node < map.nodes.size(); ++node) {
     const NodeReport* report = reports.find_report(static_cast<NodeId>(node));
     if (report == nullptr) continue;

@@ -397,13 +397,13 @@ class Recovery {
     for (const NodeId node : input_.scope.lost_nodes) {
       map_.nodes[node].up = false;
       map_.nodes[node].draining = true;
-      map_.nodes[node].is_declared_lost = map_.is_upgrade_finalized();
+      map_.nodes[node].is_declared_lost = map_.has_format4();
     }
   }
 
   [[nodiscard]] Lineage make_lineage(const FeedHistory& selected) const {
     Lineage lineage{.terms = {{incarnation_.first_version, incarnation_.id}}};
-    if (!map_.is_upgrade_finalized()) return lineage;
+    if (!map_.has_format4()) return lineage;
     lineage.incarnation_id = incarnation_.id;
     lineage.earlier_incarnation_ids = survey_.list_incarnation_ids();
     Lineage earlier{.terms = selected.lineage.earlier_terms};

@@ -205,7 +205,7 @@ std::optional<Proposal> TenantAdministrator::propose_change(const control::Chang
   Result<TenantPlan> plan =
       plan_tenant_changes(tenants, request.changes, request.options, leader_.get_health().get_capacity(),
                           leader_.get_health().get_deliverable_fraction(), runtime_);
-  if (plan.ok() && wire::needs_format4(plan->delta) && !state_.get_map().is_upgrade_finalized()) {
+  if (plan.ok() && wire::needs_format4(plan->delta) && !state_.get_map().has_format4()) {
     plan = absl::FailedPreconditionError(
         "version 0.6.0 knows no added keys and no traffic classes; run `tierq upgrade finalize` first");
   }

@@ -205,6 +205,9 @@ class ObjectService {
   [[nodiscard]] virtual bool is_listing_available() const { return true; }
 
   // Whether values may be stored that version 0.6.0 cannot read.
+  [[nodiscard]] virtual bool has_format4() const = 0;
+
+  // Whether values may be stored that version 0.7.0 cannot read.
   [[nodiscard]] virtual bool is_upgrade_finalized() const = 0;
 
   [[nodiscard]] virtual bool has_quota(TenantId /*tenant*/) const { return false; }

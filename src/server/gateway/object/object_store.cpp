@@ -64,7 +64,7 @@ Task<std::vector<OverdueCollection>> ObjectStore::take_overdue_collections() {
   Runtime& runtime = maps_.get_client().get_runtime();
   const std::vector<Group>& groups = maps_.get_map().groups;
   rpc::CallSet<TakeOverdueCollections> calls(maps_.get_client());
-  if (!groups.empty() && is_upgrade_finalized()) {
+  if (!groups.empty() && has_format4()) {
     for (const DiskId disk : groups[runtime.get_random().draw_below(groups.size())].disks)
       calls.start_call(0, maps_.get_node_peer(disk.node), {});
   }

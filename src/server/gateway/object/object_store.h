@@ -39,6 +39,7 @@ class ObjectStore final : public ObjectService {
   Task<Status> delete_object(RequestContext context, Bytes key) override;
   Task<Result<ListPage>> list_objects(RequestContext context, ListRange range, std::uint32_t max_count) override;
   [[nodiscard]] bool is_listing_available() const override;
+  [[nodiscard]] bool has_format4() const override { return maps_.get_map().has_format4(); }
   [[nodiscard]] bool is_upgrade_finalized() const override { return maps_.get_map().is_upgrade_finalized(); }
   [[nodiscard]] bool has_quota(TenantId tenant) const override { return tenants_.find_quota(tenant).has_value(); }
   [[nodiscard]] bool is_usage_counted(TenantId tenant, TimePoint time) const override {

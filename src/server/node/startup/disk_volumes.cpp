@@ -59,7 +59,7 @@ class VolumeOpener {
     }
     if (Status status = has_log ? check_added_disks() : absl::OkStatus(); !status.ok()) co_return status;
     if (is_disk_replaced || (has_log && metadata_.format_version < kLogFormatVersion)) {
-      metadata_.format_version = kLogFormatVersion;
+      metadata_.format_version = std::max(metadata_.format_version, kLogFormatVersion);
       renew_store_ids();
       stage_node_metadata(batch_, metadata_);
       const Status status = co_await await_callback<Status>(

@@ -12,7 +12,8 @@ UpgradeGuard::UpgradeGuard(rpc::Server& server, MapClient& maps, NodeMetadata& m
 }
 
 Status UpgradeGuard::check_request(const rpc::EarlierReleaseRequest& request) const {
-  if (metadata_.format_version >= kCurrentFormatVersion) return absl::UnavailableError(kFinalizedReleaseError);
+  if (request.release_number < get_min_release_number(metadata_.format_version))
+    return absl::UnavailableError(kFinalizedReleaseError);
   if (lacks_field(request, &ReadRecord::accepts_joining) || lacks_field(request, &CommitRecord::is_last_vote))
     return absl::UnavailableError(kObsoleteReleaseError);
   return absl::OkStatus();
@@ -20,8 +21,10 @@ Status UpgradeGuard::check_request(const rpc::EarlierReleaseRequest& request) co
 
 void UpgradeGuard::raise_format_version() {
   // A map without groups may stand in for the lost etcd of a cluster that is not finalized.
-  if (map_.groups.empty() || !map_.is_upgrade_finalized() || metadata_.format_version >= kLogFormatVersion) return;
-  metadata_.format_version = kLogFormatVersion;
+  if (map_.groups.empty() || !map_.has_format4()) return;
+  const std::uint32_t format_version = std::max(map_.format_version, kLogFormatVersion);
+  if (metadata_.format_version >= format_version) return;
+  metadata_.format_version = format_version;
   WriteBatch batch;
   stage_node_metadata(batch, metadata_);
   // After a failed write, the storage takes no other until the node has reopened it.

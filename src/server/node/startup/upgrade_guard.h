@@ -6,7 +6,7 @@
 namespace tierq {
 
 // A node's part of an upgrade. It refuses the record requests of releases before 0.6.0. Once the map is finalized, it
-// refuses 0.6.0 too, and raises the format version of the storage, which 0.6.0 then does not open.
+// refuses all earlier releases, and raises the format version of the storage, which they then do not open.
 class UpgradeGuard {
  public:
   // Construct it before any other listener of `maps` that writes, so that the version is durable before their values.

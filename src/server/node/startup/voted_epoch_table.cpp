@@ -63,7 +63,7 @@ VotedEpochs& VotedEpochTable::get_entry(GroupId group) {
 
 void VotedEpochTable::stage_epochs(WriteBatch& batch, GroupId group, VotedEpochs epochs) {
   VotedEpochs& entry = get_entry(group);
-  if (entry == epochs || !node_.maps.get_map().is_upgrade_finalized()) return;
+  if (entry == epochs || !node_.maps.get_map().has_format4()) return;
   const std::vector<GroupId> ids = node_.records.get_layout().list_state_ids(group);
   if (RecordSpace(node_).accepts_metadata()) {
     entry = epochs;

@@ -20,7 +20,7 @@ Result<ConfigurationId> parse_configuration_key(std::string_view key) {
 }
 
 Status check_upgrade_finalized(const TenantStore& store, std::string_view feature) {
-  if (store.is_upgrade_finalized()) return absl::OkStatus();
+  if (store.has_format4()) return absl::OkStatus();
   return make_error(kNotImplemented, fmt::format("{} can be stored only after `tierq upgrade finalize`", feature));
 }
 

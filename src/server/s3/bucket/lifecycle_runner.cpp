@@ -164,7 +164,7 @@ LifecycleRunner::TenantState& LifecycleRunner::start_tenant(TenantId tenant) {
 Task<> LifecycleRunner::schedule_listings(PartCollector::TenantLister list_tenants) {
   for (Duration delay = kPollInterval;; delay = kFullSweepInterval) {
     co_await sleep_for(runtime_, delay);
-    if (!objects_.is_upgrade_finalized()) continue;
+    if (!objects_.has_format4()) continue;
     for (const TenantId tenant : list_tenants()) {
       start_tenant(tenant).needs_listing = true;
       co_await sleep_for(runtime_, kListingDelay);

@@ -142,7 +142,7 @@ Task<Result<Response>> create_multipart_upload(Operation& operation) {
 
   const UniqueId id = operation.store.generate_id();
   UploadMetadata metadata{operation.get_timestamp(), std::move(*fields), algorithm, type == "FULL_OBJECT"};
-  metadata.requires_pointers = operation.store.is_upgrade_finalized();
+  metadata.requires_pointers = operation.store.has_format4();
   if (Status status = co_await store_upload(operation, id, metadata); !status.ok()) co_return status;
 
   XmlWriter xml("InitiateMultipartUploadResult");

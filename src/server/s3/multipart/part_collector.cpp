@@ -88,7 +88,7 @@ class PartCollector::Sweep {
     }
     state_.needs_sweep = true;
     if (candidates_.size() < kMaxCandidateCount) candidates_.emplace(upload.upload_id, candidate);
-    if (garbage->byte_count == 0 || upload.has_marker() || !store_.is_upgrade_finalized()) co_return absl::OkStatus();
+    if (garbage->byte_count == 0 || upload.has_marker() || !store_.has_format4()) co_return absl::OkStatus();
 
     // Garbage that no request has named counts against the quota until it has an entry.
     const Result<StoredCollection> entry = co_await load_collection(store_, upload.upload_id);
@@ -149,7 +149,7 @@ Task<Result<bool>> PartCollector::announce_delete(const TenantStore& store, Affe
   if (Status status = co_await flag_upload(store, upload, make_object_key(upload.object)); !status.ok())
     co_return status;
   const Status status = co_await store_collection_intent(store, upload.id, {upload.object, upload.delay});
-  if (!store.is_upgrade_finalized()) co_return true;
+  if (!store.has_format4()) co_return true;
   if (is_outage(status)) co_return false;
   TenantStore probe_store = store.make_check_store();
   const TimePoint now = store.get_runtime().now();
@@ -162,7 +162,7 @@ Task<Result<bool>> PartCollector::abort_upload(TenantStore& store, BucketCache& 
   AffectedUpload upload{id, object};
   if (Status status = co_await flag_upload(store, upload, make_upload_key(object, id)); !status.ok()) co_return status;
   const Status status = co_await store_collection_intent(store, id, {object, upload.delay});
-  const bool needs_credit = store.is_upgrade_finalized() && is_outage(status);
+  const bool needs_credit = store.has_format4() && is_outage(status);
   const Result<bool> is_aborted = co_await UploadCloser(store, buckets).abort_upload(object, id, needs_credit);
   schedule_upload(store.get_tenant(), std::move(upload));
   co_return is_aborted;

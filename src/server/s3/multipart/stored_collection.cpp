@@ -48,7 +48,7 @@ Task<Status> store_collection_intent(const TenantStore& store, UniqueId upload_i
 }
 
 Task<Status> replace_collection(const TenantStore& store, StoredCollection& collection, Duration next_step_delay) {
-  if (!store.is_upgrade_finalized() && !collection.exists()) co_return absl::OkStatus();
+  if (!store.has_format4() && !collection.exists()) co_return absl::OkStatus();
   TenantStore free_store = store.make_check_store();
   const auto writer =
       co_await free_store.write_bytes(make_collection_key(collection.upload_id), {}, collection.version);

@@ -48,7 +48,7 @@ std::optional<UniqueId> parse_dirty_flag_key(std::string_view key) {
 
 Task<Status> store_pending_flag(const TenantStore& store, UniqueId upload_id, CollectionState state, Bytes written_key,
                                 DirtyFlagKeys& flag_keys, std::size_t key_count) {
-  if (!store.is_upgrade_finalized() || !store.has_quota()) co_return absl::OkStatus();
+  if (!store.has_format4() || !store.has_quota()) co_return absl::OkStatus();
   TenantStore free_store = store.make_check_store();
   Bytes key = make_flag_key_prefix(DirtyFlagKind::kPending, upload_id) + format_id(free_store.generate_id());
   // A key's group depends only on its CRC, also after splits.
@@ -63,7 +63,7 @@ Task<Status> store_pending_flag(const TenantStore& store, UniqueId upload_id, Co
 
 Task<Status> store_stalled_flag(const TenantStore& store, UniqueId upload_id, CollectionState state,
                                 DirtyFlagKeys& flag_keys) {
-  if (!store.is_upgrade_finalized()) co_return absl::OkStatus();
+  if (!store.has_format4()) co_return absl::OkStatus();
   TenantStore free_store = store.make_check_store();
   Status status;
   for (int index = 0; index < kStalledKeyCount; ++index) {

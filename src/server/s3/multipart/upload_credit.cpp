@@ -40,7 +40,7 @@ Task<Bytes> make_abort_credit(TenantStore& store, ObjectName object, UniqueId id
 }
 
 Task<Status> clear_credits(const TenantStore& store, ObjectName object, UniqueId id) {
-  if (!store.is_upgrade_finalized()) co_return absl::OkStatus();
+  if (!store.has_format4()) co_return absl::OkStatus();
   TenantStore free_store = store.make_check_store();
   const Result<Record> upload = co_await free_store.read_record(make_upload_key(object, id));
   if (!upload.ok()) co_return upload.status();

@@ -347,7 +347,7 @@ TEST_F(UnfinalizedCopyTest, RecoveryStoresNoAddedFieldAndKeepsTheHistoriesApart)
   restore_stopped_cluster(copy_.consensus);
   expect_stopped_cluster();
   const std::uint64_t incarnation_id = expect_recovery().incarnation_id;
-  EXPECT_FALSE(fetch_map().is_upgrade_finalized());
+  EXPECT_FALSE(fetch_map().has_format4());
   for (const control::FeedKind kind : {control::FeedKind::kMap, control::FeedKind::kTenants})
     EXPECT_FALSE(wire::needs_format4(call_node(0, control::ReadReplica{.kind = kind}).value()));
 
