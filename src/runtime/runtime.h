@@ -35,7 +35,8 @@ class ConnectionHandler {
   // The connection could not be established or has ended. No event follows.
   virtual void handle_close() = 0;
 
-  // A real connection holds `byte_count` bytes of a frame whose rest has not arrived.
+  // Input has arrived, and the connection holds `byte_count` bytes of a frame whose rest has not. The count omits what
+  // cannot be decrypted yet. A simulated connection calls it only on a link with a limited capacity.
   virtual void handle_partial_frame(std::size_t /*byte_count*/) {}
 
   // A real connection closes instead of buffering a longer frame.
@@ -65,6 +66,12 @@ class Connection {
 
   // The bytes that wait in this process because the peer has not taken them.
   [[nodiscard]] virtual std::size_t get_send_backlog() const { return 0; }
+
+  // Whether the peer's machine has yet to acknowledge some output, which the transport retransmits by itself.
+  [[nodiscard]] virtual bool has_unacknowledged_output() const { return false; }
+
+  // Call just before the destruction, so that the output that has not left this machine never does.
+  virtual void discard_output() {}
 
   // The numeric address of the accepting end. Both ends return the same, unless something between them relays or
   // translates addresses. Empty with TLS, which has verified the server. Call only while handling a frame.

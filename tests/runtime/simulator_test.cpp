@@ -61,6 +61,25 @@ TEST(SimNetworkTest, LossyLinkDelaysFramesAndLosesNone) {
   EXPECT_TRUE(std::ranges::is_sorted(frames, {}, [](const Bytes& frame) { return std::stoi(frame); }));
 }
 
+TEST(SimNetworkTest, LinkCapacityBoundsTheRateAndItsQueueTheDelayOfOtherConnections) {
+  for (const bool is_incoming : {false, true}) {
+    ConnectedPair pair;
+    const RecordingConnection other(pair.client.connect("server:1"));
+    pair.simulator.run_for(1ms);
+    // One segment per millisecond.
+    (is_incoming ? pair.server : pair.client)
+        .set_link_capacity({.bits_per_second = 12e6, .queue_length = 100, .segment_overhead = 40});
+    const TimePoint start_time = pair.simulator.now();
+    pair.outgoing.connection->send_frame(Bytes(1000 * LinkCapacity::kSegmentSize, 'x'));
+    pair.simulator.run_for(1ms);
+    other.connection->send_frame("a");
+    ASSERT_TRUE(pair.simulator.run_until([&] { return !pair.incoming.back().frames.empty(); }, 2s));
+    EXPECT_NEAR(to_seconds(pair.simulator.now() - start_time), 0.1, 0.003);
+    ASSERT_TRUE(pair.simulator.run_until([&] { return !pair.incoming.front().frames.empty(); }, 2s));
+    EXPECT_NEAR(to_seconds(pair.simulator.now() - start_time), 1, 0.003);
+  }
+}
+
 TEST(SimNetworkTest, JitterKeepsTheOrder) {
   const std::vector<int> numbers = ConnectedPair({.network = {.jitter = 500us}}).send_numbers(1000);
   EXPECT_EQ(numbers.size(), 1000U);

@@ -50,7 +50,19 @@ class NetworkInterface::SimConnection final : public Connection {
     if (open_) interface_.send_frame(route_, frame);
   }
 
+  [[nodiscard]] bool has_unacknowledged_output() const override {
+    return interface_.link_ && interface_.link_->outgoing.has_packets(route_.target);
+  }
+
+  void discard_output() override {
+    if (interface_.link_) interface_.link_->outgoing.discard_packets(route_.target);
+  }
+
   [[nodiscard]] std::string get_server_endpoint() const override { return server_address_; }
+
+  [[nodiscard]] std::string get_peer_host() const override {
+    return interface_.network_.hosts_[route_.receiver].process->get_name();
+  }
 
   void close_endpoint(bool notify_peer) {
     if (!std::exchange(open_, false)) return;
@@ -122,7 +134,7 @@ std::unique_ptr<Connection> NetworkInterface::connect(const std::string& address
 void NetworkInterface::deliver_packet(const Packet& packet) {
   const auto entry = endpoints_.find(packet.target);
   if (entry == endpoints_.end()) {
-    if (packet.kind != Packet::Kind::kClose) answer_unknown_endpoint(packet);
+    if (packet.kind == Packet::Kind::kOpen || packet.kind == Packet::Kind::kFrame) answer_unknown_endpoint(packet);
     return;
   }
   const auto [connection, handler] = entry->second;
@@ -130,8 +142,42 @@ void NetworkInterface::deliver_packet(const Packet& packet) {
   if (packet.kind == Packet::Kind::kClose) {
     connection->close_endpoint(/*notify_peer=*/false);
     handler->handle_close();
+  } else if (packet.kind == Packet::Kind::kPartialFrame) {
+    handler->handle_partial_frame(packet.partial_size);
   } else {
     handler->handle_frame(packet.get_payload());
+  }
+}
+
+void NetworkInterface::set_link_capacity(const LinkCapacity& capacity) {
+  if (!link_) link_ = std::make_unique<Link>();
+  link_->incoming.set_capacity(capacity);
+  link_->outgoing.set_capacity(capacity);
+}
+
+void NetworkInterface::advance_link(TimePoint now, PacketQueue& inbox) {
+  if (!link_) return;
+  send_departed_segments(now);
+  while (true) {
+    const TimePoint arrival = link_->arrivals.get_next_arrival();
+    const TimePoint departure = link_->incoming.get_next_departure();
+    if (std::min(arrival, departure) > now) return;
+    if (arrival < departure) {
+      link_->incoming.push_packet(link_->arrivals.pop_packet(), arrival);
+    } else {
+      Packet packet = link_->incoming.pop_segment();
+      packet.arrival = departure;
+      inbox.push_packet(std::move(packet));
+    }
+  }
+}
+
+void NetworkInterface::send_departed_segments(TimePoint now) {
+  while (link_->outgoing.get_next_departure() <= now) {
+    Packet packet = link_->outgoing.pop_segment();
+    packet.arrival = std::max(packet.arrival, now + network_.get_config().latency);
+    packet.sequence = packet_count_++;
+    network_.route_packet(std::move(packet));
   }
 }
 
@@ -196,13 +242,20 @@ void NetworkInterface::send_packet(Route& route, Packet::Kind kind, std::string_
 
 void NetworkInterface::enqueue_packet(const Route& route, Packet::Kind kind, std::string_view payload,
                                       TimePoint arrival) {
-  network_.route_packet({.arrival = arrival,
-                         .sender = process_.index_,
-                         .receiver = route.receiver,
-                         .sequence = packet_count_++,
-                         .target = route.target,
-                         .kind = kind,
-                         .payload = {payload.begin(), payload.end()}});
+  Packet packet{.arrival = arrival,
+                .sender = process_.index_,
+                .receiver = route.receiver,
+                .sequence = packet_count_++,
+                .target = route.target,
+                .kind = kind,
+                .payload = {payload.begin(), payload.end()}};
+  if (!is_limited(packet)) {
+    network_.route_packet(std::move(packet));
+    return;
+  }
+  send_departed_segments(process_.get_virtual_time());
+  link_->outgoing.push_packet(std::move(packet), process_.get_virtual_time());
+  process_.request_pass();
 }
 
 void NetworkInterface::reset_connection(Route& route) {

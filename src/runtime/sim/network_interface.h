@@ -3,9 +3,11 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <memory>
 #include <string>
 
 #include "runtime/runtime.h"
+#include "runtime/sim/link_queue.h"
 #include "runtime/sim/packet.h"
 
 namespace tierq {
@@ -23,6 +25,22 @@ class NetworkInterface {
   std::unique_ptr<Connection> connect(const std::string& address);
 
   void deliver_packet(const Packet& packet);
+
+  void set_link_capacity(const LinkCapacity& capacity);
+
+  // Whether `packet` crosses a link of this host that has a capacity.
+  [[nodiscard]] bool is_limited(const Packet& packet) const {
+    return link_ && packet.sender != packet.receiver && packet.sender != kSupervisorIndex &&
+           packet.receiver != kSupervisorIndex;
+  }
+
+  // Takes an incoming packet that `is_limited`.
+  void receive_limited_packet(Packet&& packet) { link_->arrivals.push_packet(std::move(packet)); }
+
+  [[nodiscard]] TimePoint get_next_link_event_time() const { return link_ ? link_->get_next_event_time() : kNever; }
+
+  // Forwards the segments that have crossed the link by `now`: the incoming ones to `inbox`.
+  void advance_link(TimePoint now, PacketQueue& inbox);
 
   // These start loading what a delivery to `id` will read. The second waits for what the first loads.
   void prefetch_endpoint(EndpointId id) const { endpoints_.prefetch(id); }
@@ -54,6 +72,17 @@ class NetworkInterface {
     ConnectionHandler* handler = nullptr;
   };
 
+  struct Link {
+    [[nodiscard]] TimePoint get_next_event_time() const {
+      return std::min({arrivals.get_next_arrival(), incoming.get_next_departure(), outgoing.get_next_departure()});
+    }
+
+    PacketQueue arrivals;  // On their way to `incoming`.
+    LinkQueue incoming;
+    LinkQueue outgoing;
+  };
+
+  void send_departed_segments(TimePoint now);
   void send_frame(Route& route, std::string_view frame);
   void send_packet(Route& route, Packet::Kind kind, std::string_view payload = {});
   void enqueue_packet(const Route& route, Packet::Kind kind, std::string_view payload, TimePoint arrival);
@@ -66,6 +95,7 @@ class NetworkInterface {
   SimProcess& process_;
   const SimNetwork& network_;
   Random random_;
+  std::unique_ptr<Link> link_;  // Null until the link gets a capacity.
   std::uint64_t packet_count_ = 0;
   std::uint64_t frame_count_ = 0;
   std::uint64_t byte_count_ = 0;

@@ -20,7 +20,7 @@ constexpr EndpointId get_peer_endpoint(EndpointId id) { return id ^ 1U; }
 constexpr bool is_server_endpoint(EndpointId id) { return id % 2 == 0; }
 
 struct Packet {
-  enum class Kind : std::uint8_t { kOpen, kFrame, kClose };
+  enum class Kind : std::uint8_t { kOpen, kFrame, kPartialFrame, kClose };
 
   [[nodiscard]] std::string_view get_payload() const { return {payload.data(), payload.size()}; }
 
@@ -30,7 +30,8 @@ struct Packet {
   std::uint64_t sequence = 0;  // Among the sender's packets.
   EndpointId target = 0;
   Kind kind = Kind::kFrame;
-  std::vector<char> payload;  // For kOpen, the listener's address.
+  std::uint32_t partial_size = 0;  // For kPartialFrame, the bytes of the next frame that have arrived.
+  std::vector<char> payload;       // For kOpen, the listener's address.
 };
 
 // The packets addressed to one process. Their order does not depend on the order of insertion.

@@ -29,8 +29,8 @@ struct NetworkConfig {
 // Which packets between a process and all other processes are silently dropped.
 enum class Isolation : std::uint8_t { kNone, kOutgoing, kTwoWay };
 
-// The routes between simulated processes, and their faults. Bandwidth is unlimited. Faults apply to a packet when it is
-// sent. Processes only read this object; their connections are in their `NetworkInterface`.
+// The routes between simulated processes, and their faults. Faults apply to a packet when it is sent. Processes only
+// read this object; their connections and the capacity of their link are in their `NetworkInterface`.
 class SimNetwork {
  public:
   explicit SimNetwork(const NetworkConfig& config) : config_(config) {}

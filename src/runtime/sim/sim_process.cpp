@@ -29,9 +29,13 @@ WallTime SimProcess::get_wall_time() const {
   return kWallTimeOrigin + get_virtual_time().time_since_epoch() + wall_clock_skew_;
 }
 
-// A caller outside this process's pass is about to start a timer, which the current wakeup does not cover.
-TimerQueue& SimProcess::get_timers() {
+// A caller outside this process's pass is about to add an event, which the current wakeup does not cover.
+void SimProcess::request_pass() {
   if (!in_pass_) set_wakeup(simulator_time_);
+}
+
+TimerQueue& SimProcess::get_timers() {
+  request_pass();
   return timers_;
 }
 
@@ -82,7 +86,7 @@ SimNetwork::Host& SimProcess::get_host() const { return simulator_.network_.host
 
 // A crashed process still takes packets from its inbox: its host answers them with resets, or drops them.
 TimePoint SimProcess::compute_next_event_time() const {
-  TimePoint time = is_paused() ? kNever : inbox_.get_next_arrival();
+  TimePoint time = is_paused() ? kNever : std::min(inbox_.get_next_arrival(), interface_.get_next_link_event_time());
   if (const TimePoint expiry = timers_.get_next_expiry(); state_ == State::kRunning && expiry != kNever) {
     // The subtraction could overflow for a timer that is centuries away, hence the clamp.
     time = std::min(time, std::clamp(expiry, now(), now() + 24h) - clock_offset_);
@@ -107,7 +111,8 @@ void SimProcess::schedule_wakeup() {
 
 void SimProcess::receive_packet(Packet&& packet) {
   if (packet.arrival < wakeup_time_ && !in_pass_ && !is_paused()) set_wakeup(packet.arrival);
-  inbox_.push_packet(std::move(packet));
+  interface_.is_limited(packet) ? interface_.receive_limited_packet(std::move(packet))
+                                : inbox_.push_packet(std::move(packet));
 }
 
 void SimProcess::run_passes(TimePoint end) {
@@ -130,6 +135,7 @@ void SimProcess::run_timers(TimePoint time) {
 }
 
 void SimProcess::run_pass() {
+  if (!is_paused()) interface_.advance_link(pass_time_, inbox_);
   if (cpu_) {
     run_timed_pass(*cpu_);
     return;

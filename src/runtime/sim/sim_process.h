@@ -67,6 +67,9 @@ class alignas(kCacheLineSize) SimProcess final : public Runtime {
   // Applies to the packets that are sent from now on, other than those to or from the supervisor.
   void set_link_fault(const LinkFault& fault) { get_host().link_fault = fault; }
 
+  // Limits the traffic with all others but the supervisor. It persists across restarts. A paused host sends nothing.
+  void set_link_capacity(const LinkCapacity& capacity) { interface_.set_link_capacity(capacity); }
+
   // Without a CPU, which is the default, work takes no time. It persists across restarts.
   void set_cpu(const CpuCosts& costs, double core_fraction) {
     cpu_ = std::make_unique<TimedState>(SimCpu(costs, core_fraction));
@@ -105,6 +108,7 @@ class alignas(kCacheLineSize) SimProcess final : public Runtime {
   void set_state(State state);
   void set_wakeup(TimePoint time);
   void schedule_wakeup();
+  void request_pass();
   void receive_packet(Packet&& packet);
 
   // Runs the events before `end`, starting at `wakeup_time_`.

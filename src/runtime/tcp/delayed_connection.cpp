@@ -64,6 +64,8 @@ class DelayedConnection final : public Connection, private ConnectionHandler {
   }
 
   [[nodiscard]] std::size_t get_send_backlog() const override { return transport_->get_send_backlog(); }
+  [[nodiscard]] bool has_unacknowledged_output() const override { return transport_->has_unacknowledged_output(); }
+  void discard_output() override { transport_->discard_output(); }
   [[nodiscard]] std::string get_server_endpoint() const override { return transport_->get_server_endpoint(); }
   [[nodiscard]] std::string get_peer_host() const override { return transport_->get_peer_host(); }
   [[nodiscard]] bool needs_encryption() const override { return transport_->needs_encryption(); }
@@ -81,6 +83,10 @@ class DelayedConnection final : public Connection, private ConnectionHandler {
 
   void handle_frame(std::string_view frame) override {
     is_direct(incoming_) ? handler_->handle_frame(frame) : incoming_.push_frame(Bytes(frame));
+  }
+
+  void handle_partial_frame(std::size_t byte_count) override {
+    if (is_direct(incoming_)) handler_->handle_partial_frame(byte_count);
   }
 
   void handle_close() override { is_direct(incoming_) ? handler_->handle_close() : incoming_.push_frame(std::nullopt); }

@@ -1,7 +1,9 @@
 #include "runtime/tcp/tcp_connection.h"
 
 #include <absl/container/inlined_vector.h>
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/sendfile.h>
 #include <sys/socket.h>
 
@@ -162,6 +164,18 @@ void TcpConnection::set_corked(bool is_corked) {
   if (std::exchange(is_corked_, is_corked) == is_corked || failed_) return;
   const int value = is_corked ? 1 : 0;
   setsockopt(get_descriptor(), IPPROTO_TCP, TCP_CORK, &value, sizeof(value));
+}
+
+bool TcpConnection::has_unacknowledged_output() const {
+  int size = 0;
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-vararg): the system call has no other form.
+  return output_blocked_ || (ioctl(get_descriptor(), SIOCOUTQ, &size) == 0 && size > 0);
+}
+
+// The kernel then resets the connection when the socket is closed.
+void TcpConnection::discard_output() {
+  const linger setting{.l_onoff = 1, .l_linger = 0};
+  setsockopt(get_descriptor(), SOL_SOCKET, SO_LINGER, &setting, sizeof(setting));
 }
 
 Endpoint TcpConnection::read_endpoint(bool is_of_peer) const {
@@ -326,7 +340,7 @@ bool TcpConnection::call_handler(const auto& call) {
 bool TcpConnection::consume_input(std::string_view input) {
   if (!tls_ && !consume_frames(input)) return false;
   auto& buffer = *network_.plaintext_buffer_;
-  for (bool has_more = !input.empty(); has_more;) {
+  for (bool has_more = !input.empty(), is_first_part = true; has_more;) {
     const bool was_established = tls_->is_established();
     const std::optional<std::size_t> size = tls_->decrypt(input, buffer);
     if (!size) {
@@ -334,6 +348,10 @@ bool TcpConnection::consume_input(std::string_view input) {
       return false;
     }
     if (!was_established) request_flush();
+    // A TLS record spans a dozen packets, which take long on a slow link.
+    if (*size == 0 && partial_frame_.empty() && is_first_part)
+      return call_handler([this] { handler_->handle_partial_frame(0); });
+    is_first_part = false;
     has_more = *size == buffer.size();
     std::string_view plaintext(buffer.data(), *size);
     if (!consume_frames(plaintext)) return false;

@@ -38,6 +38,8 @@ class TcpConnection final : public Connection, private EventSource {
   [[nodiscard]] std::size_t get_send_backlog() const override {
     return output_.size() - sent_size_ + plaintext_.size();
   }
+  [[nodiscard]] bool has_unacknowledged_output() const override;
+  void discard_output() override;
   [[nodiscard]] bool needs_encryption() const override;
   void start_encryption(std::string_view key) override;
 
