@@ -55,7 +55,7 @@ Task<ControllerLink::SearchResult> ControllerLink::ask_controllers() {
   for (std::uint32_t index = 0; index < addresses_.size(); ++index) {
     calls.start_call(index, client_.get_peer(addresses_[index]), {.wait_for_election = true});
   }
-  const TimePoint deadline = get_runtime().now() + kReplyTimeout;
+  const TimePoint deadline = get_runtime().now() + calls.extend_timeout(kReplyTimeout);
   rpc::Peer* follower = nullptr;
   rpc::Peer* refusing_leader = nullptr;
   std::uint64_t log_sequence = 0;

@@ -83,7 +83,9 @@ Task<> HeartbeatSender::send_heartbeat() {
   ControllerLink& link = maps_.get_controller_link();
   rpc::Peer* peer = link.get_peer();
   if (peer == nullptr || (maps_.get_map().epoch == 0 && maps_.get_refusal().ok())) co_return;
-  if (link.is_searching() && last_reply_time_ < send_time - kMaxUnansweredTime) co_return;
+  // On a congested link the replies miss their timeout, but still arrive.
+  if (link.is_searching() && last_reply_time_ < send_time - kMaxUnansweredTime && peer->is_failing(kMaxUnansweredTime))
+    co_return;
   NodeReport report = make_report_();
   // Unlike a failed disk, a node that is down keeps its slots for `out_timeout`, and longer in a mass failure.
   hung_report_count_ = report.is_device_hung ? std::min(hung_report_count_ + 1, kMaxHungReportCount + 1) : 0;

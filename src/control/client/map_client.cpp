@@ -145,6 +145,7 @@ rpc::Peer& MapClient::get_node_peer(NodeId node) {
   rpc::Peer*& peer = peers_[node];
   if (peer == nullptr) {
     peer = &client_.get_peer(map_.nodes[node].address, get_server_name(node, get_incarnation_id()));
+    if (map_.nodes[node].up) peer->reset_backoff();
   }
   return *peer;
 }

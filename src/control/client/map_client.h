@@ -6,6 +6,7 @@
 
 #include "control/client/clock_monitor.h"
 #include "control/client/cluster_access.h"
+#include "control/client/late_node_table.h"
 #include "control/client/retry_budget.h"
 #include "control/placement/cluster_map.h"
 #include "net/rpc/client.h"
@@ -90,6 +91,7 @@ class MapClient {
 
   [[nodiscard]] rpc::Client& get_client() const { return client_; }
   RetryBudget& get_retry_budget() { return retry_budget_; }
+  LateNodeTable& get_late_nodes() { return late_nodes_; }
   [[nodiscard]] ControllerLink& get_controller_link() const;
 
   // Starts an exchange with `node` after which both have the newer of their two maps. Returns at once, and does
@@ -114,6 +116,7 @@ class MapClient {
   ClusterMap map_;
   MapChanges changes_;
   RetryBudget retry_budget_;
+  LateNodeTable late_nodes_;
   ClockMonitor clock_monitor_;
   TimePoint stall_time_ = TimePoint::min();
   TimePoint lease_expiry_ = TimePoint::min();

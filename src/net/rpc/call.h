@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
 #include <optional>
 
 #include "net/rpc/client.h"
@@ -65,7 +66,13 @@ class CallSet {
 
   explicit CallSet(Client& client) : signal_(client.get_runtime()), calls_(client, *this) {}
 
-  void start_call(std::uint32_t tag, Peer& peer, const Request& request) { calls_.start_call(tag, peer, request); }
+  void start_call(std::uint32_t tag, Peer& peer, const Request& request) {
+    min_timeout_ = peer.extend_timeout(min_timeout_);
+    calls_.start_call(tag, peer, request);
+  }
+
+  // See `Peer::extend_timeout`. It allows for the slowest of the peers that were called.
+  [[nodiscard]] Duration extend_timeout(Duration timeout) const { return std::max(timeout, min_timeout_); }
 
   // The number of calls whose outcome has not been consumed.
   [[nodiscard]] std::size_t get_pending_count() const {
@@ -100,6 +107,7 @@ class CallSet {
   }
 
   Signal signal_;
+  Duration min_timeout_{};
   std::size_t consumed_count_ = 0;
   CallScope<Request, CallSet> calls_;
   absl::InlinedVector<Outcome, 6> outcomes_;

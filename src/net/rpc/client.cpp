@@ -12,9 +12,9 @@ constexpr Duration kReconnectDelay = 50ms;
 constexpr Duration kPingInterval = 100ms;
 constexpr Duration kKeepaliveSilence = 500ms;
 
-// A connection is replaced when pings go unanswered for this long. TCP's exponential retransmission backoff would
-// otherwise prolong a partition after it heals.
-constexpr Duration kKeepaliveTimeout = 1500ms;
+// A call that is cancelled at this age has timed out. At the second, its reply is no longer expected.
+constexpr Duration kMinAbandonedAge = 200ms;
+constexpr Duration kMaxAbandonedAge = 10s;
 
 // A ping takes one round trip, and two more if TCP has to probe for a lost segment. One more covers their variance.
 constexpr int kPingRoundTripCount = 4;
@@ -32,8 +32,19 @@ bool Peer::check_responsive(Duration timeout) {
   const TimePoint now = client_.runtime_.get_recent_time();
   timeout = std::max(timeout, 2 * kPingRoundTripCount * get_round_trip_time());
   ping_if_silent(failed_ ? Duration::zero() : timeout / 2, now);
-  return !failed_ && first_ping_time_ > now - timeout / 2;
+  return !failed_ && (first_ping_time_ > now - timeout / 2 || is_ping_queued(timeout, now));
 }
+
+// The link is busy, and nothing that was sent after the ping has overtaken it.
+bool Peer::is_ping_queued(Duration timeout, TimePoint now) const {
+  return client_.progress_time_ > now - timeout / 2 && client_.answered_time_ < first_ping_time_;
+}
+
+Duration Peer::extend_timeout(Duration timeout) const {
+  return std::max(timeout, 2 * round_trip_.get_recent_delay(client_.runtime_.get_recent_time()));
+}
+
+Duration Peer::get_transfer_time() const { return transfers_.get_recent_duration(client_.runtime_.get_recent_time()); }
 
 bool Peer::is_failing(Duration timeout) const { return failed_ || silent_since_ <= client_.runtime_.now() - timeout; }
 
@@ -42,16 +53,28 @@ void Peer::ping_if_silent(Duration silence, TimePoint now) {
   if (first_ping_time_ != kNever && last_ping_time_ > now - kPingInterval) return;
   first_ping_time_ = std::min(first_ping_time_, now);
   last_ping_time_ = now;
+  // The transport is still delivering an earlier ping.
+  if (unanswered_ping_time_ != kNever && connection_->has_unacknowledged_output()) return;
   unanswered_ping_time_ = std::min(unanswered_ping_time_, now);
   send_connection_frame(Ping{});
+}
+
+// Judged by the time of the last ping instead of `now`, so that a pause of this process ends no connection.
+bool Peer::is_replacement_due(TimePoint now) {
+  if (first_ping_time_ == kNever || now - last_ping_time_ >= KeepalivePolicy::kMinTimeout) return false;
+  const Duration silence = last_ping_time_ - first_ping_time_;
+  if (silence < client_.keepalive_.get_timeout(now)) return false;
+  if (silence >= backoff_.value_or(Duration::max()) || client_.keepalive_.try_spend(now)) return true;
+  if (!backoff_) backoff_ = KeepalivePolicy::draw_backoff(timeout_count_, client_.runtime_.get_random());
+  return false;
 }
 
 bool Peer::ensure_connection() {
   if (connection_ && silent_since_ == kNever) return true;
   const TimePoint now = client_.runtime_.get_recent_time();
-  // Judged by the time of the last ping instead of `now`, so that a pause of this process ends no connection.
-  if (connection_ && first_ping_time_ != kNever && last_ping_time_ - first_ping_time_ >= kKeepaliveTimeout &&
-      now - last_ping_time_ < kKeepaliveTimeout) {
+  if (connection_ && is_replacement_due(now)) {
+    ++timeout_count_;
+    connection_->discard_output();
     handle_close();
   }
   if (connection_) {
@@ -111,9 +134,8 @@ void Peer::finish_handshake(const Frame& frame) {
     is_protected_ = true;
   }
   for (const Bytes& queued_frame : handshake->queued_frames) connection_->send_frame(queued_frame);
-  silent_since_ = handshake->queued_frames.empty() ? kNever : client_.runtime_.now();
-  first_ping_time_ = kNever;
-  failed_ = false;
+  record_input();
+  if (!handshake->queued_frames.empty()) silent_since_ = client_.runtime_.now();
   authentication_error_ = absl::OkStatus();
 }
 
@@ -159,6 +181,35 @@ CallId Peer::register_call(ReplySink& sink, std::uint32_t tag) {
   return client_.calls_.insert({.peer = this, .sink = &sink, .tag = tag, .start_time = now});
 }
 
+void Peer::record_input() {
+  const TimePoint now = client_.runtime_.get_recent_time();
+  if (first_ping_time_ != kNever) client_.keepalive_.record_silence(last_ping_time_ - first_ping_time_, now);
+  if (timeout_count_ > 0) client_.keepalive_.record_recovery(now - silent_since_, now);
+  silent_since_ = first_ping_time_ = kNever;
+  failed_ = false;
+  timeout_count_ = 0;
+  backoff_.reset();
+}
+
+// The rest of the frame is due, so a new silence begins.
+void Peer::record_progress() {
+  record_input();
+  silent_since_ = client_.progress_time_ = client_.runtime_.get_recent_time();
+}
+
+void Peer::record_reply(TimePoint send_time, TimePoint now) {
+  round_trip_.record_reply(send_time, now);
+  client_.answered_time_ = std::max(client_.answered_time_, send_time);
+}
+
+// A server that has not proved itself cannot prolong the handshake.
+void Peer::handle_partial_frame(std::size_t byte_count) {
+  if (handshake_ || !is_protected_ || (byte_count == 0 && silent_since_ == kNever)) return;
+  record_progress();
+  // Otherwise the input may belong to the handshake of TLS.
+  if (byte_count > 0) transfers_.record_progress(silent_since_);
+}
+
 void Peer::handle_frame(std::string_view bytes) {
   const std::optional<Frame> frame = parse_frame(bytes);
   if (frame && handshake_) {
@@ -172,8 +223,13 @@ void Peer::handle_frame(std::string_view bytes) {
     return;
   }
   is_protected_ = true;
-  silent_since_ = first_ping_time_ = kNever;
-  failed_ = false;
+  if (frame && frame->header.call_id == kProgressNotice) {
+    record_progress();
+    transfers_.record_progress(silent_since_);
+    return;
+  }
+  record_input();
+  transfers_.finish_frame();
   if (frame && deliver_frame(*frame)) return;
   client_.runtime_.get_logger().warn("closing the connection to {}: {}", address_,
                                      frame ? "malformed reply" : "a frame fails its checksum");
@@ -184,11 +240,15 @@ bool Peer::deliver_frame(const Frame& frame) {
   const FrameHeader& header = frame.header;
   if (header.type != MessageType::kReply && header.type != MessageType::kError) return false;
   if (header.call_id == kNoCall && unanswered_ping_time_ != kNever) {
-    round_trip_.record_reply(std::exchange(unanswered_ping_time_, kNever), client_.runtime_.now());
+    record_reply(std::exchange(unanswered_ping_time_, kNever), client_.runtime_.now());
+  }
+  if (header.call_id != kNoCall && header.call_id == abandoned_call_id_) {
+    abandoned_call_id_ = kNoCall;
+    record_reply(abandoned_start_time_, client_.runtime_.get_recent_time());
   }
   const Client::PendingCall* call = client_.calls_.find(header.call_id);
   if (call == nullptr || call->peer != this) return true;
-  round_trip_.record_reply(call->start_time, client_.runtime_.get_recent_time());
+  record_reply(call->start_time, client_.runtime_.get_recent_time());
   if (header.type == MessageType::kReply) {
     if (!call->sink->accept_reply(call->tag, frame.body)) return false;
   } else {
@@ -209,6 +269,9 @@ void Peer::close_connection(Status authentication_error) {
   ++disconnect_count_;
   failed_ = true;
   silent_since_ = first_ping_time_ = unanswered_ping_time_ = kNever;
+  abandoned_call_id_ = kNoCall;
+  backoff_.reset();
+  transfers_.finish_frame();
   reconnect_time_ = client_.runtime_.now() + kReconnectDelay;
   for (const CallId call_id : client_.calls_.find_keys([this](const auto& call) { return call.peer == this; })) {
     const Client::PendingCall call = *client_.calls_.find(call_id);
@@ -220,6 +283,19 @@ void Peer::close_connection(Status authentication_error) {
 Status Peer::make_connection_error() const {
   return absl::UnavailableError(authentication_error_.ok() ? "no connection to " + address_
                                                            : get_message(authentication_error_));
+}
+
+void Client::cancel_call(CallId call_id) {
+  const PendingCall* call = calls_.find(call_id);
+  if (call == nullptr) return;
+  Peer& peer = *call->peer;
+  const TimePoint now = runtime_.get_recent_time();
+  if (now - call->start_time >= kMinAbandonedAge &&
+      (peer.abandoned_call_id_ == kNoCall || now - peer.abandoned_start_time_ >= kMaxAbandonedAge)) {
+    peer.abandoned_call_id_ = call_id;
+    peer.abandoned_start_time_ = call->start_time;
+  }
+  calls_.erase(call_id);
 }
 
 void Client::refuse_earlier_releases(std::uint32_t min_release_number) {

@@ -8,7 +8,9 @@
 #include "base/slot_map.h"
 #include "net/rpc/frame.h"
 #include "net/rpc/handshake.h"
+#include "net/rpc/keepalive_policy.h"
 #include "net/rpc/round_trip_estimator.h"
+#include "net/rpc/transfer_meter.h"
 #include "runtime/runtime.h"
 
 namespace tierq::rpc {
@@ -49,13 +51,27 @@ class Peer final : private ConnectionHandler {
 
   // Returns false if the last connection failed, or if the server has sent nothing for `timeout` although a request and
   // a ping are unanswered. Pings the server as needed, so that the result changes back once it recovers. On a slow
-  // network the timeout is longer, so that a ping survives a retransmission.
+  // network the timeout is longer, so that a ping survives a retransmission. Any part of a frame ends a silence, and a
+  // ping is not overdue while it may be waiting behind this process's other transfers.
   bool check_responsive(Duration timeout);
 
   // Whether the last connection failed, or a request has had no reply for `timeout`. Sends nothing.
   [[nodiscard]] bool is_failing(Duration timeout) const;
 
   [[nodiscard]] Duration get_round_trip_time() const { return round_trip_.get_estimate(); }
+
+  // The timeout for a call that gets `timeout` on a fast link. It is longer while even the fastest replies are so slow
+  // that every attempt would time out, and its repetition would only lengthen their queue.
+  [[nodiscard]] Duration extend_timeout(Duration timeout) const;
+
+  // How long recent frames took to cross the link, in either direction. See `TransferMeter`.
+  [[nodiscard]] Duration get_transfer_time() const;
+
+  // Call when the server is known to have returned. A silent connection to it is then replaced without a backoff.
+  void reset_backoff() {
+    timeout_count_ = 0;
+    backoff_ = Duration::zero();
+  }
 
   // Incremented whenever a connection ends, which discards the server's state for that session.
   [[nodiscard]] std::uint64_t get_disconnect_count() const { return disconnect_count_; }
@@ -78,7 +94,14 @@ class Peer final : private ConnectionHandler {
   };
 
   void handle_frame(std::string_view bytes) override;
+  void handle_partial_frame(std::size_t byte_count) override;
   void handle_close() override;
+
+  void record_input();
+  void record_progress();
+  void record_reply(TimePoint send_time, TimePoint now);
+  [[nodiscard]] bool is_ping_queued(Duration timeout, TimePoint now) const;
+  bool is_replacement_due(TimePoint now);
 
   void start_handshake();
   void finish_handshake(const Frame& frame);
@@ -106,11 +129,16 @@ class Peer final : private ConnectionHandler {
   std::unique_ptr<Connection> connection_;
   std::unique_ptr<Handshake> handshake_;  // Set until the server has proved itself.
   TimePoint reconnect_time_ = TimePoint::min();
-  TimePoint silent_since_ = kNever;     // The first call after the last received frame.
+  TimePoint silent_since_ = kNever;     // The first call after the last received frame, or the last part of one.
   TimePoint first_ping_time_ = kNever;  // The first ping after the last received frame.
   TimePoint last_ping_time_ = TimePoint::min();
   TimePoint unanswered_ping_time_ = kNever;  // The first ping after the last reply to one.
+  CallId abandoned_call_id_ = kNoCall;       // A call that timed out. Its reply still measures the round trip.
+  TimePoint abandoned_start_time_;
+  int timeout_count_ = 0;            // The connections that were replaced for their silence since the last input.
+  std::optional<Duration> backoff_;  // Of the current silence. See `KeepalivePolicy`.
   RoundTripEstimator round_trip_;
+  TransferMeter transfers_;
   bool is_protected_ = false;                           // The connection is encrypted, or need not be.
   bool failed_ = false;                                 // No frame has arrived since a connection ended.
   std::optional<std::uint32_t> server_release_number_;  // At the last handshake.
@@ -152,7 +180,7 @@ class Client {
   void set_release_number(std::uint32_t number) { release_number_ = number; }
 
   // Does nothing if the call has already finished.
-  void cancel_call(CallId call_id) { calls_.erase(call_id); }
+  void cancel_call(CallId call_id);
 
   // The requests sent so far, one-way messages included.
   [[nodiscard]] std::uint64_t get_call_count() const { return call_count_; }
@@ -174,6 +202,9 @@ class Client {
   std::string access_key_;
   SlotMap<PendingCall> calls_;
   std::map<std::pair<std::string, std::string>, Peer> peers_;
+  KeepalivePolicy keepalive_;
+  TimePoint progress_time_ = TimePoint::min();  // When a part of a frame last crossed the link.
+  TimePoint answered_time_ = TimePoint::min();  // The latest send time of a call or ping that has its reply.
   Bytes buffer_;
   std::uint64_t call_count_ = 0;
   std::uint32_t release_number_ = kReleaseNumber;

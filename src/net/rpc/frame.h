@@ -19,6 +19,9 @@ using wire::DecodeResult;
 using CallId = std::uint64_t;
 inline constexpr CallId kNoCall = 0;
 
+// Of a reply that only tells that a request is still arriving at the server. No call has this id.
+inline constexpr CallId kProgressNotice = ~CallId{0};
+
 struct FrameHeader {
   MessageType type = MessageType::kHello;
   CallId call_id = kNoCall;

@@ -7,6 +7,9 @@
 namespace tierq::rpc {
 namespace {
 
+// While a frame arrives slowly, its sender hears of that this often. Its pings wait behind the frame.
+constexpr Duration kProgressInterval = 5ms;
+
 constexpr unsigned to_mask(Access access) { return static_cast<unsigned>(access); }
 
 }  // namespace
@@ -53,6 +56,7 @@ class Server::Session final : public ConnectionHandler {
   Connection& get_connection() { return *connection_; }
 
   void handle_frame(std::string_view frame) override {
+    progress_time_ = kNever;
     if (is_tenant_) handle_partial_frame(0);
     Server& server = server_;
     const std::optional<SessionId> anonymous_id = anonymous_entry_ ? std::optional(id_) : std::nullopt;
@@ -68,6 +72,7 @@ class Server::Session final : public ConnectionHandler {
   }
 
   void handle_partial_frame(std::size_t byte_count) override {
+    if (byte_count > 0 && !anonymous_entry_) report_progress();
     const bool is_changed = std::exchange(partial_frame_size_, byte_count) != byte_count;
     if (is_tenant_ && is_changed && server_.on_partial_frame_) server_.on_partial_frame_(id_, byte_count);
     if (!anonymous_entry_) return;
@@ -91,6 +96,14 @@ class Server::Session final : public ConnectionHandler {
   };
 
   void set_buffer_size(std::size_t size) { server_.anonymous_buffer_size_ += size - std::exchange(buffer_size_, size); }
+
+  void report_progress() {
+    const TimePoint now = server_.runtime_.get_recent_time();
+    progress_time_ = std::min(progress_time_, now);
+    if (now - progress_time_ < kProgressInterval || connection_->get_send_backlog() > 0) return;
+    progress_time_ = now;
+    send_message(*connection_, server_.buffer_, {MessageType::kReply, kProgressNotice}, EmptyReply{});
+  }
 
   void end_anonymity() {
     set_buffer_size(0);
@@ -234,6 +247,7 @@ class Server::Session final : public ConnectionHandler {
   std::unique_ptr<PendingGrant> pending_grant_;  // Set from the challenge to the client's proof.
   SessionId id_ = 0;
   std::size_t partial_frame_size_ = 0;
+  TimePoint progress_time_ = kNever;                 // The start of the partial frame, or the last notice about it.
   std::size_t buffer_size_ = 0;                      // Counted in `anonymous_buffer_size_`.
   std::optional<std::string> earlier_release_host_;  // Set if the client runs an earlier release.
   std::uint32_t client_release_number_ = 0;
@@ -298,6 +312,11 @@ Connection* Server::find_connection(SessionId session_id) {
 std::size_t Server::get_send_backlog(SessionId session_id) {
   const Connection* connection = find_connection(session_id);
   return connection == nullptr ? 0 : connection->get_send_backlog();
+}
+
+std::string Server::get_peer_host(SessionId session_id) {
+  const Connection* connection = find_connection(session_id);
+  return connection == nullptr ? std::string() : connection->get_peer_host();
 }
 
 void Server::close_session(SessionId session_id) {

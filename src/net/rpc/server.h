@@ -132,6 +132,9 @@ class Server {
   // The bytes that the kernel has not taken yet, or 0 for a closed session.
   std::size_t get_send_backlog(SessionId session_id);
 
+  // See `Connection::get_peer_host`. Empty if the session has closed.
+  std::string get_peer_host(SessionId session_id);
+
   // Requires a successful `listen`.
   [[nodiscard]] std::string get_address() const { return listener_->get_address(); }
 

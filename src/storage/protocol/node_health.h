@@ -19,12 +19,21 @@ inline Duration get_suspect_timeout(const MapClient& maps) {
 // How often a waiting request checks whether its nodes are still responsive.
 inline Duration get_health_check_interval(const MapClient& maps) { return get_suspect_timeout(maps) / 4; }
 
+// Where frames take long, they also wait long for those of other connections.
 inline bool check_node_responsive(MapClient& maps, NodeId node) {
-  return maps.get_node_peer(node).check_responsive(maps.get_retry_budget().extend_timeout(get_suspect_timeout(maps)));
+  rpc::Peer& peer = maps.get_node_peer(node);
+  return peer.check_responsive(
+      std::max(maps.get_retry_budget().extend_timeout(get_suspect_timeout(maps)), 2 * peer.get_transfer_time()));
 }
 
+inline bool is_node_late(MapClient& maps, NodeId node) {
+  return maps.get_late_nodes().is_late(node, maps.get_client().get_runtime().get_recent_time());
+}
+
+// A late node whose socket is full gets no more than it must, since its queue would grow without a bound.
 inline bool check_node_usable(MapClient& maps, NodeId node) {
-  return maps.get_map().nodes[node].up && check_node_responsive(maps, node);
+  return maps.get_map().nodes[node].up && check_node_responsive(maps, node) &&
+         !(is_node_late(maps, node) && maps.get_node_peer(node).get_send_backlog() > 0);
 }
 
 inline bool check_disk_usable(MapClient& maps, DiskId disk) {

@@ -19,6 +19,11 @@ namespace {
 // as long. A delay that all five share means overload, which more messages would deepen.
 constexpr Duration kMinWidenDelay = 3ms;
 
+// A member is late once it has taken this many times as long as all that have answered, and the suspect timeout. It
+// stays so for that many suspect timeouts, so that few lookups wait to find out whether it still is.
+constexpr int kLateFactor = 4;
+constexpr int kLateLifetimeFactor = 50;
+
 // An attempt is repeated after this long, because a frame may have been lost with its connection.
 constexpr Duration kAttemptTimeout = 500ms;
 
@@ -63,7 +68,7 @@ class LookupRound {
       if (is_waiting && co_await signal_.wait_until(can_widen ? std::min(end_time, get_widen_time(start)) : end_time))
         continue;
       if (!can_widen || runtime_.now() >= end_time) break;
-      if (may_widen()) {
+      if (may_widen(start)) {
         ask_members(kGroupSize, /*include_unusable=*/true);
       } else {
         next_check_time_ = runtime_.now() + get_health_check_interval(maps_);
@@ -122,6 +127,7 @@ class LookupRound {
       return;
     }
     if (reply_count_++ == 0) first_reply_time_ = runtime_.now();
+    last_reply_time_ = runtime_.get_recent_time();
     maps_.record_node_time(nodes_[index], reply->node_time);
     unleased_count_ += reply->lacks_lease || !trusted_[index] ? 1 : 0;
     shards_[index] = reply->shard;
@@ -236,14 +242,17 @@ class LookupRound {
            (newest_index_ != *confirmed_index_ || highest_claim_ > get_newest().get_rank().position.base);
   }
 
-  // Asks members in shard order, so that the first five include all copies of a small object.
+  // Asks members in shard order, so that the first five include all copies of a small object. Late ones go last.
   void ask_members(std::size_t target_count, bool include_unusable = false) {
     is_widened_ = is_widened_ || target_count == kGroupSize;
     if (asked_.any() && is_map_changed()) return;
-    for (std::uint32_t index = 0; index < kGroupSize && reply_count_ + calls_.get_outstanding_count() < target_count;
-         ++index) {
+    for (std::uint32_t step = 0; step < 2 * kGroupSize && reply_count_ + calls_.get_outstanding_count() < target_count;
+         ++step) {
+      const std::uint32_t index = step % kGroupSize;
       const DiskId disk = location_.get_member(maps_.get_map(), index);
-      if (asked_[index] || (!include_unusable && !check_disk_usable(maps_, disk))) continue;
+      if (asked_[index] || is_node_late(maps_, disk.node) != (step >= kGroupSize) ||
+          (!include_unusable && !check_disk_usable(maps_, disk)))
+        continue;
       asked_.set(index);
       nodes_[index] = disk.node;
       trusted_[index] = maps_.trusts_lease(disk.node);
@@ -341,12 +350,26 @@ class LookupRound {
                                           : first_reply_time_ + std::max(get_widen_delay(), first_reply_time_ - start));
   }
 
-  // Members that are merely late are replaced only within the retry budget.
-  bool may_widen() {
+  // Members that are merely slow are replaced only within the retry budget, unless they are late.
+  bool may_widen(TimePoint start) {
     for (std::size_t index = 0; index < kGroupSize; ++index) {
       if (asked_[index] && !answered_[index] && !check_node_responsive(maps_, nodes_[index])) return true;
     }
-    return calls_.get_outstanding_count() == 0 || maps_.get_retry_budget().try_spend();
+    return calls_.get_outstanding_count() == 0 || maps_.get_retry_budget().try_spend() || mark_late_members(start);
+  }
+
+  // Returns true if an outstanding member is late. One prompt member, which may share this machine, shows nothing.
+  bool mark_late_members(TimePoint start) {
+    const TimePoint now = runtime_.now();
+    const Duration timeout = get_suspect_timeout(maps_);
+    if (reply_count_ < 2 || now - start < std::max(timeout, kLateFactor * (last_reply_time_ - start))) return false;
+    bool has_late_member = false;
+    for (std::size_t index = 0; index < kGroupSize; ++index) {
+      if (!asked_[index] || answered_[index]) continue;
+      has_late_member |= maps_.get_late_nodes().try_mark_late(nodes_[index], maps_.get_map().nodes.size(), now,
+                                                              kLateLifetimeFactor * timeout);
+    }
+    return has_late_member;
   }
 
   // How long to wait for the slowest members. One that answers later than an I/O takes is a poor choice for a read.
@@ -422,6 +445,7 @@ class LookupRound {
   std::size_t reply_count_ = 0;
   std::size_t unleased_count_ = 0;
   TimePoint first_reply_time_;
+  TimePoint last_reply_time_;
   TimePoint next_check_time_ = TimePoint::min();
   Epoch settled_epoch_ = std::numeric_limits<Epoch>::max();
   absl::InlinedVector<Candidate, 1> candidates_;

@@ -84,7 +84,11 @@ class ReadRound {
         shards_(shards),
         outcome_signal_(runtime_),
         calls_(maps.get_client(), *this) {
-    for (const ShardHolder& holder : holders) reads_.push_back({holder});
+    for (const bool is_late : {false, true}) {
+      for (const ShardHolder& holder : holders) {
+        if (is_node_late(maps_, holder.location.disk.node) == is_late) reads_.push_back({holder});
+      }
+    }
   }
 
   // Adds any `required_count` shards. If `sufficient` is not empty, it adds just those while their holders answer.
@@ -105,7 +109,8 @@ class ReadRound {
       const bool must_drain = qos::is_background(context_.io_class) &&
                               std::ranges::find(reads_, State::kActive, &Read::state) != reads_.end();
       const ShardMask reachable = find_reachable_shards();
-      if (reachable.count() < required_count && !contains_all(reachable, sufficient_) && !must_drain)
+      if (reachable.count() < required_count && !contains_all(reachable, sufficient_) && !must_drain &&
+          !may_await_slow_link())
         co_return make_shortage_status(required_count);
     }
     co_return absl::OkStatus();
@@ -214,11 +219,22 @@ class ReadRound {
         read.state = State::kAbandoned;
       } else if (read.overdue_time > now) {
         check_time = std::min(check_time, read.overdue_time);
-      } else if (read.state == State::kActive && maps_.get_retry_budget().try_spend()) {
+      } else if (read.state == State::kActive &&
+                 (is_node_late(maps_, read.holder.location.disk.node) || maps_.get_retry_budget().try_spend())) {
         read.state = State::kOverdue;
       }
     }
     return check_time;
+  }
+
+  // On a slow link, the abandoned replies are probably queued behind the others. Another attempt would queue behind
+  // them all, and discard what has arrived.
+  [[nodiscard]] bool may_await_slow_link() const {
+    const auto is_slow = [this](const Read& read) {
+      return read.state != State::kUnused && maps_.get_node_peer(read.holder.location.disk.node).get_transfer_time() >=
+                                                 get_health_check_interval(maps_);
+    };
+    return std::ranges::count(reads_, State::kAbandoned, &Read::state) > 0 && std::ranges::any_of(reads_, is_slow);
   }
 
   [[nodiscard]] ShardMask find_reachable_shards() const {
@@ -322,7 +338,8 @@ Task<ShardSurvey> ShardReader::ask_candidates(StripeRef stripe, std::vector<Shar
                        {stripe.get_shard_id(shard_index), disk.index, io_class, modeled_size});
   }
 
-  deadline = std::min(deadline, runtime_.now() + maps_.get_retry_budget().extend_timeout(kLocateTimeout));
+  deadline = std::min(deadline,
+                      runtime_.now() + calls.extend_timeout(maps_.get_retry_budget().extend_timeout(kLocateTimeout)));
   ShardHolders holders;
   bool is_pinned = false;
   bool has_suspect = false;

@@ -1,4 +1,5 @@
 add_library(tierq_campaign STATIC campaign.cpp register_client.cpp storage_audit.cpp fault_schedule.cpp
+            congestion_campaign.cpp
             operator_mistakes.cpp node_retirement.cpp fork_campaign.cpp conditional_client.cpp disk_inspector.cpp
             durability_checker.cpp gateway_faults.cpp outage_campaign.cpp retrying_client.cpp s3_connection.cpp
             partition_campaign.cpp
@@ -41,6 +42,8 @@ foreach(seed RANGE 1 12)
 endforeach()
 
 foreach(seed RANGE 1 8)
+  add_test(NAME FaultCampaign.congestion_seed_${seed} COMMAND fault_campaign --first-seed ${seed} --part congestion)
+  set_tests_properties(FaultCampaign.congestion_seed_${seed} PROPERTIES LABELS campaign)
   add_test(NAME FaultCampaign.configurations_seed_${seed}
            COMMAND fault_campaign --first-seed ${seed} --part configurations)
   add_test(NAME FaultCampaign.keys_seed_${seed} COMMAND fault_campaign --first-seed ${seed} --part keys)

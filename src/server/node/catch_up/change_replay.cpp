@@ -72,8 +72,9 @@ Task<Result<GroupMerger::Comparison>> GroupMerger::replay_logs(Membership& membe
 Task<Result<GroupMerger::Comparison>> GroupMerger::replay_log(Membership& membership, NodeId source) {
   ListChanges request{.group = membership.membership_interval.group, .group_epoch = membership.group_epoch};
   for (bool has_merged_keys = false;; co_await wait_for_turn(membership)) {
+    rpc::Peer& peer = node_.maps.get_node_peer(source);
     Result<ChangeList> changes =
-        co_await rpc::call(node_.maps.get_node_peer(source), request, node_.runtime.now() + kPageTimeout);
+        co_await rpc::call(peer, request, node_.runtime.now() + peer.extend_timeout(kPageTimeout));
     if (!changes.ok()) break;
     co_await prefetch_records(node_, membership.membership_interval, changes->keys);
     node_.records.reserve_cache_entries(membership.membership_interval, changes->keys.size());

@@ -306,8 +306,8 @@ Task<std::optional<MergeReply>> GroupMerger::fetch_copy(const Membership& member
       if (node == node_.config.id || !node_.maps.get_node_peer(node).check_responsive(kPageTimeout / 4)) continue;
       calls.start_call(node, node_.maps.get_node_peer(node), request);
     }
-    auto outcome =
-        co_await calls.wait_for_outcome(node_.runtime.now() + (offset < kGroupSize ? kSuspectTimeout : kPageTimeout));
+    auto outcome = co_await calls.wait_for_outcome(
+        node_.runtime.now() + (offset < kGroupSize ? kSuspectTimeout : calls.extend_timeout(kPageTimeout)));
     if (!outcome && offset >= kGroupSize) break;
     if (!outcome) continue;
     if (absl::IsFailedPrecondition(outcome->result.status()))
@@ -346,7 +346,7 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
     rpc::Peer& peer = node_.maps.get_node_peer(disk.node);
     if (peer.check_responsive(kPageTimeout / 4)) calls.start_call(disk.node, peer, request);
   }
-  const TimePoint deadline = node_.runtime.now() + kPageTimeout;
+  const TimePoint deadline = node_.runtime.now() + calls.extend_timeout(kPageTimeout);
   // A member that cannot vote stops at a sufficient set of sources. Any other waits for every member's records.
   const auto may_stop = [&] {
     return own_state != MemberState::kSynced && sources.is_sufficient() && !sources.may_have_earlier_quorum() &&
@@ -425,7 +425,7 @@ Task<> GroupMerger::ask_migration_sources(Request request, std::vector<NodeId>& 
     if (member != node_.config.id)
       calls.start_call(kGroupSize + backfill.slot, node_.maps.get_node_peer(member), request);
   }
-  const TimePoint deadline = node_.runtime.now() + kPageTimeout;
+  const TimePoint deadline = node_.runtime.now() + calls.extend_timeout(kPageTimeout);
   while (auto outcome = co_await calls.wait_for_outcome(deadline)) {
     if (outcome->result.ok()) replies[outcome->tag] = std::move(*outcome->result);
   }

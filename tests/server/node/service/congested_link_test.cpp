@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "server/health/health_fixture.h"
 
 namespace tierq {
@@ -69,14 +67,12 @@ TEST_P(SlowLinkTest, RequestsSucceedBeforeAndAfterARestartOfANode) {
   for (int index = 0; index < 5; ++index) expect_service("second" + std::to_string(index));
 }
 
-using KnownIssueSlowLink = ClusterFixture;
-
-TEST_F(KnownIssueSlowLink, ReadsSucceedAtARoundTripAboveTheKeepaliveTimeout) {
+TEST_F(CongestedLinkTest, ReadsSucceedAtARoundTripAboveTheKeepaliveTimeout) {
   start_cluster();
   cluster_->get_gateway_process(0).set_link_fault({.round_trip = 1800ms});
   run_for(2s);
   const Bytes key = campaign::RegisterClient::get_key_name(0);
-  EXPECT_NONFATAL_FAILURE(expect_ok(run_task(get_objects().head_object(make_context(), key)).status()), "UNAVAILABLE");
+  expect_ok(run_task(get_objects().head_object(make_context(), key)).status());
 }
 
 }  // namespace

@@ -1,0 +1,83 @@
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "server/health/health_fixture.h"
+
+namespace tierq {
+namespace {
+
+const Layout kFullStripeLayout = Layout::for_size(kStripeSize);
+
+class LinkCapacityTest : public HealthFixture {
+ protected:
+  [[nodiscard]] std::uint64_t get_byte_count() const {
+    return cluster_->get_simulator().get_network().get_byte_count();
+  }
+
+  Task<> write_object(Bytes key, Layout layout) {
+    const auto writer = co_await get_objects().create_object(make_context(), std::move(key), layout);
+    if (writer.ok() && (co_await (*writer)->write_stripe(0, Bytes(layout.size, 'x'), get_deadline())).ok())
+      (co_await (*writer)->commit({}, get_deadline())).IgnoreError();
+  }
+
+  Task<> read_object(Bytes key) {
+    const TimePoint start_time = cluster_->get_simulator().now();
+    const auto reader = co_await get_objects().open_object(make_context(), std::move(key));
+    const bool is_ok = reader.ok() && (co_await (*reader)->read_stripe(0, get_deadline())).ok();
+    latencies_.push_back(is_ok ? cluster_->get_simulator().now() - start_time : Duration::max());
+  }
+
+  std::vector<Duration> latencies_;
+};
+
+TEST_F(LinkCapacityTest, GatewayOnASlowLinkTransfersEachShardOnce) {
+  start_cluster();
+  for (const double bits_per_second : {100e6, 10e6}) {
+    cluster_->get_gateway_process(0).set_link_capacity({.bits_per_second = bits_per_second});
+    run_for(10s);
+    const std::uint64_t initial_count = get_byte_count();
+    expect_ok(try_put("object", std::nullopt, kFullStripeLayout));
+    EXPECT_LT(get_byte_count() - initial_count, 1.7 * kStripeSize) << bits_per_second;
+    run_for(10s);
+    run_task(read_object("object"));
+    EXPECT_LT(to_seconds(latencies_.back()), 1.6 * 8 * kStripeSize / bits_per_second) << bits_per_second;
+  }
+}
+
+TEST_F(LinkCapacityTest, RepairOntoANodeWithASlowLinkEnds) {
+  config_.controller.out_timeout = 30s;
+  start_cluster();
+  for (int index = 0; index < 40; ++index) expect_ok(try_put(std::to_string(index), std::nullopt, kFullStripeLayout));
+  expect_whole();
+  cluster_->get_node_process(0).set_link_capacity({.bits_per_second = 10e6});
+  kill_node(10);
+  run_for(config_.controller.out_timeout + 2s);
+  expect_ok(cluster_->wait_until_settled(40s));
+}
+
+TEST_F(LinkCapacityTest, MergesEndAtARoundTripAboveTheirTimeout) {
+  start_cluster();
+  for (Duration delay = 100ms; delay <= 1200ms; delay += 100ms, run_for(100ms))
+    cluster_->get_node_process(0).set_link_fault({.round_trip = delay});
+  restart_node(1);
+  run_for(5s);
+  EXPECT_TRUE(wait_until([&] { return is_redundant(fetch_status()); }));
+}
+
+TEST_F(LinkCapacityTest, NodeWithACongestedLinkDelaysNoSmallRead) {
+  start_with_small_objects();
+  cluster_->get_node_process(0).set_link_capacity({.bits_per_second = 2e6, .queue_length = 200});
+  SimProcess& gateway = cluster_->get_gateway_process(0);
+  for (std::uint32_t index = 0; index < 6000; ++index) {
+    gateway.spawn(read_object(campaign::RegisterClient::get_key_name(index % kKeyCount)));
+    if (index % 5 == 0) gateway.spawn(write_object(std::to_string(index % 100), {70'000, 300'000}));
+    run_for(5ms);
+  }
+  run_for(10s);
+  ASSERT_EQ(latencies_.size(), 6000);
+  EXPECT_LT(to_seconds(std::ranges::max(latencies_)), 0.1);
+}
+
+}  // namespace
+}  // namespace tierq
