@@ -35,6 +35,15 @@ Leader::Leader(const ControllerConfig& config, rpc::Client& client, const Contro
       health_(state, maps_, config.repair_deadline, runtime_.now()),
       activity_(state, maps_, health_, runtime_) {}
 
+void Leader::request_status(StatusCallback callback) {
+  status_callbacks_.push_back(std::move(callback));
+  if (status_callbacks_.size() > 1) return;
+  queries_.add_query([this] {
+    const ClusterStatus status = activity_.make_status();
+    for (StatusCallback& waiting : std::exchange(status_callbacks_, {})) waiting(status);
+  });
+}
+
 // The map goes first, because repair and restarted nodes wait for it. Its intervals leave time for the rest.
 std::optional<Proposal> Leader::take_proposal() {
   if (maps_.get_plan_time() <= runtime_.now()) {

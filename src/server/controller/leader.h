@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 #include <set>
+#include <vector>
 
 #include "control/client/group_messages.h"
 #include "control/client/upgrade_messages.h"
@@ -14,6 +15,7 @@
 #include "server/controller/health/status_confirmer.h"
 #include "server/controller/lease_grantor.h"
 #include "server/controller/membership/map_manager.h"
+#include "server/controller/query_queue.h"
 
 namespace tierq {
 
@@ -34,6 +36,11 @@ class Leader {
   ActivityMonitor& get_activity() { return activity_; }
   LeaseGrantor& get_leases() { return leases_; }
   StatusConfirmer& get_confirmer() { return confirmer_; }
+  QueryQueue& get_queries() { return queries_; }
+
+  // Passes `callback` a status that is computed after this call. All callbacks that are waiting by then share it.
+  using StatusCallback = absl::AnyInvocable<void(const ClusterStatus&)>;
+  void request_status(StatusCallback callback);
 
   // Returns no value if nothing is due.
   std::optional<Proposal> take_proposal();
@@ -93,6 +100,8 @@ class Leader {
   ActivityMonitor activity_;
   StatusConfirmer confirmer_{maps_.get_map(), runtime_};
   LeaseGrantor leases_{state_.get_map()};
+  QueryQueue queries_{runtime_};
+  std::vector<StatusCallback> status_callbacks_;
   std::set<TenantId> collected_tenants_;
   std::deque<absl::AnyInvocable<std::optional<Proposal>()>> requests_;
   std::deque<PendingReply> pending_replies_;

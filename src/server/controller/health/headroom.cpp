@@ -2,6 +2,7 @@
 
 #include <map>
 #include <numeric>
+#include <utility>
 
 namespace tierq {
 namespace {
@@ -13,6 +14,8 @@ std::optional<RackOutlook> assess_racks(const ClusterMap& map, const std::vector
   struct Rack {
     double capacity = 0;
     std::uint32_t blocked_group_count = 0;
+    const Group* group = nullptr;  // The last one with a member here.
+    std::size_t member_count = 0;  // Of `group`.
   };
   std::map<std::string_view, Rack> racks;
   std::vector<Rack*> node_racks(map.nodes.size());
@@ -23,12 +26,11 @@ std::optional<RackOutlook> assess_racks(const ClusterMap& map, const std::vector
   }
   if (racks.empty()) return std::nullopt;
   for (const Group& group : map.groups) {
-    for (const auto* member = group.disks.begin(); member != group.disks.end(); ++member) {
-      Rack* rack = node_racks[member->node];
-      const auto is_in_rack = [&](DiskId disk) { return node_racks[disk.node] == rack; };
-      if (rack != nullptr && std::count_if(group.disks.begin(), member, is_in_rack) == kMaxLostMemberCount) {
-        ++rack->blocked_group_count;
-      }
+    for (const DiskId member : group.disks) {
+      Rack* rack = node_racks[member.node];
+      if (rack == nullptr) continue;
+      if (std::exchange(rack->group, &group) != &group) rack->member_count = 0;
+      if (rack->member_count++ == kMaxLostMemberCount) ++rack->blocked_group_count;
     }
   }
   const auto largest = std::ranges::max_element(racks, {}, [](const auto& rack) { return rack.second.capacity; });

@@ -1,6 +1,7 @@
 #include "server/controller/health/health_monitor.h"
 
-#include <bitset>
+#include <algorithm>
+#include <array>
 #include <map>
 #include <set>
 
@@ -28,8 +29,6 @@ constexpr Duration kRampUpTime = 3s;
 std::size_t count_shed_classes(const qos::Shedding& shedding) {
   return kSheddingOrder.size() - static_cast<std::size_t>(std::ranges::count(shedding.fitting_fractions, 1.0));
 }
-
-using SlotSet = std::bitset<kGroupSize>;
 
 DomainSpread make_group_spread(const ClusterMap& map, const ReportTable& reports, GroupId id, SlotSet excluded_slots) {
   const Group& group = map.groups[id];
@@ -59,16 +58,40 @@ std::map<GroupId, SlotSet> collect_uncertain_slots(const ClusterMap& map, const 
   return slots;
 }
 
+// The groups whose `complete_slots` alone do not survive the loss of every domain. Comparing labels would cost 1 us
+// for each group.
+std::vector<GroupId> list_doubtful_groups(const ClusterMap& map, const std::vector<SlotSet>& complete_slots,
+                                          DomainLevel level) {
+  std::map<std::string_view, std::size_t> first_nodes;
+  std::vector<std::size_t> domains;  // By node: the first node of its domain.
+  for (const NodeInfo& node : map.nodes) {
+    const std::string& label = level == DomainLevel::kRack ? node.rack : node.zone;
+    domains.push_back(label.empty() ? domains.size() : first_nodes.try_emplace(label, domains.size()).first->second);
+  }
+  std::vector<GroupId> ids;
+  std::vector<std::uint8_t> member_counts(map.nodes.size());
+  for (GroupId id = 0; id < map.groups.size(); ++id) {
+    const std::array<DiskId, kGroupSize>& disks = map.groups[id].disks;
+    std::uint8_t max_count = 0;
+    for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+      if (complete_slots[id][slot]) max_count = std::max(max_count, ++member_counts[domains[disks[slot].node]]);
+    }
+    for (const DiskId disk : disks) member_counts[domains[disk.node]] = 0;
+    if (complete_slots[id].count() < kDataShardCount + max_count) ids.push_back(id);
+  }
+  return ids;
+}
+
 // Substitutes may protect a stripe where its group does not, but the controllers do not know their shards.
 std::vector<std::string> list_unprotected_domains(const ClusterMap& map, const ReportTable& reports,
-                                                  DomainLevel level) {
+                                                  const std::vector<SlotSet>& complete_slots, DomainLevel level) {
   std::set<std::string_view> labels;
   const auto add_labels = [&](GroupId id, SlotSet excluded_slots) {
     for (const std::string_view label :
          make_group_spread(map, reports, id, excluded_slots).list_unprotected_domains(level))
       labels.insert(label);
   };
-  for (GroupId id = 0; id < map.groups.size(); ++id) add_labels(id, {});
+  for (const GroupId id : list_doubtful_groups(map, complete_slots, level)) add_labels(id, {});
   for (const auto& [id, slots] : collect_uncertain_slots(map, reports)) {
     // A spread names only domains that have one of its shards, so each slot is included once.
     for (std::size_t slot = 0; slot < kGroupSize; ++slot) add_labels(id, SlotSet(slots).reset(slot));
@@ -198,9 +221,12 @@ void HealthMonitor::describe_disks(ClusterStatus& status) const {
   }
 }
 
-void HealthMonitor::describe_groups(ClusterStatus& status) const {
+void HealthMonitor::describe_groups(ClusterStatus& status, const std::vector<SlotSet>& complete_slots) const {
   status.group_count = static_cast<std::uint32_t>(map_.groups.size());
   status.is_serving = !map_.groups.empty() && status.up_node_count > 0;
+  std::vector<std::uint8_t> has_merged(map_.nodes.size());
+  for (std::size_t node = 0; node < has_merged.size(); ++node)
+    has_merged[node] = reports_.has_merged(static_cast<NodeId>(node)) ? 1 : 0;
   for (GroupId id = 0; id < map_.groups.size(); ++id) {
     const Group& group = map_.groups[id];
     std::size_t down_count = 0;
@@ -209,19 +235,19 @@ void HealthMonitor::describe_groups(ClusterStatus& status) const {
     std::size_t substituted_count = 0;
     std::size_t max_stripe_missing_count = 0;
     for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
-      const bool is_up = map_.is_disk_up(group.disks[slot]);
-      if (is_up && !reports_.is_synced(id, slot)) {
+      const bool is_complete = complete_slots[id][slot];
+      const bool is_up = is_complete || map_.is_disk_up(group.disks[slot]);
+      if (is_up && !is_complete && !reports_.is_synced(id, slot)) {
         status.is_serving = false;
         ++status.unsynced_slot_count;
       }
       if (group.has_backfill(slot)) ++status.moving_slot_count;
-      const bool is_complete = is_up && reports_.is_complete(id, slot);
       // The migration source lacks the writes since the move, so it counts only beside a member that stores those, and
       // for one slot of a group: the other eight suffice for two losses.
       const bool has_source = group.has_backfill(slot) && !map_.is_rebuilding(group, slot) && is_up &&
                               !reports_.is_full(group.disks[slot]) && !reports_.lacks_new_shards(id, slot);
       if (is_complete || (has_source && !std::exchange(has_counted_source, true))) {
-        if (!reports_.has_merged(group.disks[slot].node)) ++status.unchecked_slot_count;
+        if (has_merged[group.disks[slot].node] == 0) ++status.unchecked_slot_count;
         continue;
       }
       // Substitutes may have the shards that these members lack, so together they count as their worst stripe.
@@ -250,7 +276,7 @@ void HealthMonitor::describe_progress(ClusterStatus& status) const {
   const std::uint64_t slot_bytes = status.storage ? status.storage->shard_bytes / (map_.groups.size() * kGroupSize) : 0;
   for (GroupId id = 0; id < map_.groups.size(); ++id) {
     const Group& group = map_.groups[id];
-    for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+    for (std::size_t slot = 0; slot < kGroupSize && !group.backfills.empty(); ++slot) {
       if (map_.is_disk_lost(group.disks[slot]) || !group.has_backfill(slot) || reports_.is_synced(id, slot)) continue;
       if (group.is_temporary(slot)) continue;
       // A member that has copied records reports its own backlog.
@@ -283,7 +309,8 @@ ClusterStatus HealthMonitor::make_status() const {
   describe_nodes(status);
   status.deliverable_fraction = get_deliverable_fraction();
   describe_disks(status);
-  describe_groups(status);
+  const std::vector<SlotSet> complete_slots = reports_.list_complete_slots();
+  describe_groups(status, complete_slots);
   const bool is_whole = status.groups_by_missing_count[0] == status.group_count && status.unchecked_slot_count == 0;
   status.is_settled = status.is_serving && is_whole && status.moving_slot_count == 0 && maps_.get_plan_time() == kNever;
   if (status.is_degraded) status.shedding.assign(kSheddingOrder.begin(), kSheddingOrder.begin() + shed_count_);
@@ -294,11 +321,11 @@ ClusterStatus HealthMonitor::make_status() const {
   status.outlook = compute_failure_outlook(map_, std::move(node_capacities));
   const auto is_registered = [](const NodeInfo& node) { return !node.address.empty(); };
   if (std::optional<RackOutlook>& rack = status.outlook.rack) {
-    rack->unprotected_racks = list_unprotected_domains(map_, reports_, DomainLevel::kRack);
+    rack->unprotected_racks = list_unprotected_domains(map_, reports_, complete_slots, DomainLevel::kRack);
     rack->has_enough_racks = can_protect_domains(map_, DomainLevel::kRack, is_registered);
   }
   if (std::ranges::any_of(map_.nodes, [](const NodeInfo& node) { return !node.zone.empty(); })) {
-    status.outlook.zone = {list_unprotected_domains(map_, reports_, DomainLevel::kZone),
+    status.outlook.zone = {list_unprotected_domains(map_, reports_, complete_slots, DomainLevel::kZone),
                            can_protect_domains(map_, DomainLevel::kZone, is_registered)};
   }
   return status;

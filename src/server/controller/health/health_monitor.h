@@ -46,7 +46,7 @@ class HealthMonitor {
   [[nodiscard]] double get_node_capacity(NodeId node) const;
   void describe_nodes(ClusterStatus& status) const;
   void describe_disks(ClusterStatus& status) const;
-  void describe_groups(ClusterStatus& status) const;
+  void describe_groups(ClusterStatus& status, const std::vector<SlotSet>& complete_slots) const;
   void describe_progress(ClusterStatus& status) const;
 
   const ControlState& state_;

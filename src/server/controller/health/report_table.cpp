@@ -65,16 +65,50 @@ const NodeReport* ReportTable::find_report(NodeId node) const {
   return is_current ? &entries_[node].report : nullptr;
 }
 
-// A report from an earlier epoch omits the group because the node did not know of its membership interval yet.
-const NodeReport* ReportTable::find_membership_report(GroupId group, std::size_t slot) const {
-  const DiskId disk = map_.groups[group].disks[slot];
+const NodeReport* ReportTable::find_current_report(DiskId disk) const {
   const NodeInfo& node = map_.nodes[disk.node];
   const NodeReport* report = find_report(disk.node);
-  const bool is_valid =
-      report != nullptr && disk.index < report->disks.size() &&
-      report->map_epoch >= std::max({node.boot_epoch, map_.groups[group].join_epochs[slot], map_.split.epoch}) &&
-      is_same_working_disk(report->disks[disk.index].info, node.disks[disk.index]);
+  const bool is_valid = report != nullptr && disk.index < report->disks.size() &&
+                        report->map_epoch >= std::max(node.boot_epoch, map_.split.epoch) &&
+                        is_same_working_disk(report->disks[disk.index].info, node.disks[disk.index]);
   return is_valid ? report : nullptr;
+}
+
+// A report from an earlier epoch omits the group because the node did not know of its membership interval yet.
+const NodeReport* ReportTable::find_membership_report(GroupId group, std::size_t slot) const {
+  const NodeReport* report = find_current_report(map_.groups[group].disks[slot]);
+  return report != nullptr && report->map_epoch >= map_.groups[group].join_epochs[slot] ? report : nullptr;
+}
+
+std::vector<SlotSet> ReportTable::list_complete_slots() const {
+  // By node and disk: the epoch after that of its current report, or 0.
+  std::vector<std::vector<Epoch>> end_epochs(map_.nodes.size());
+  std::vector<bool> is_listed(map_.groups.size());
+  for (std::size_t index = 0; index < map_.nodes.size(); ++index) {
+    const auto node = static_cast<NodeId>(index);
+    for (std::size_t disk_index = 0; disk_index < map_.nodes[node].disks.size(); ++disk_index) {
+      const DiskId disk{node, static_cast<std::uint8_t>(disk_index)};
+      const NodeReport* report = map_.is_disk_up(disk) ? find_current_report(disk) : nullptr;
+      end_epochs[node].push_back(report != nullptr ? report->map_epoch + 1 : 0);
+    }
+    const NodeReport* report = find_report(node);
+    if (report == nullptr) continue;
+    for (const auto* groups : {&report->unsynced_groups, &report->incomplete_groups}) {
+      for (const GroupId id : *groups) {
+        if (id < is_listed.size()) is_listed[id] = true;
+      }
+    }
+  }
+  std::vector<SlotSet> slots(map_.groups.size());
+  for (GroupId id = 0; id < slots.size(); ++id) {
+    const Group& group = map_.groups[id];
+    for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+      const auto [node, index] = group.disks[slot];
+      const bool is_reported = index < end_epochs[node].size() && group.join_epochs[slot] < end_epochs[node][index];
+      slots[id][slot] = is_reported && (!is_listed[id] || is_complete(id, slot));
+    }
+  }
+  return slots;
 }
 
 const DiskReport* ReportTable::find_disk_report(DiskId disk) const {

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <bitset>
 #include <vector>
 
 #include "control/client/node_report.h"
 #include "control/placement/slot_planner.h"
 
 namespace tierq {
+
+using SlotSet = std::bitset<kGroupSize>;
 
 // The latest report of each node's current process, interpreted against `map`.
 class ReportTable final : public MemberReports {
@@ -34,6 +37,9 @@ class ReportTable final : public MemberReports {
   [[nodiscard]] bool is_complete(GroupId group, std::size_t slot) const override;
   [[nodiscard]] bool lacks_shards(GroupId group, std::size_t slot) const override;
   [[nodiscard]] bool lacks_only_lost_shards(GroupId group, std::size_t slot) const override;
+
+  // By group, the slots whose disks are up and that are `is_complete`. It is much faster than asking for each.
+  [[nodiscard]] std::vector<SlotSet> list_complete_slots() const;
 
   // True if the holder of `slot` has found a shard missing that no migration source has had.
   [[nodiscard]] bool lacks_new_shards(GroupId group, std::size_t slot) const;
@@ -77,6 +83,9 @@ class ReportTable final : public MemberReports {
   };
 
   [[nodiscard]] const DiskReport* find_disk_report(DiskId disk) const;
+
+  // Null unless the report of the disk's node describes that disk and the current groups.
+  [[nodiscard]] const NodeReport* find_current_report(DiskId disk) const;
 
   // Null unless the holder of `slot` is stalled, and has examined its keys since the nodes and the group last changed.
   [[nodiscard]] const StalledGroup* find_stall(GroupId group, std::size_t slot) const;

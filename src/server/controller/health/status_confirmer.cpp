@@ -13,6 +13,10 @@ constexpr Duration kMinPause = 500ms;
 
 constexpr std::size_t kMaxRequestCount = 1024;
 
+// A new id costs each node an extra heartbeat. So requests share one, which bounds those at 2,500 per second.
+constexpr Duration kRoundIntervalPerNode = 400us;
+constexpr Duration kMaxRoundInterval = 500ms;
+
 }  // namespace
 
 std::uint64_t StatusConfirmer::make_id() {
@@ -30,8 +34,20 @@ StatusConfirmer::NodeState StatusConfirmer::get_state(std::size_t node) const {
 }
 
 void StatusConfirmer::add_request(Callback callback) {
-  requests_.push_back({make_id(), runtime_.now() + kTimeout, std::move(callback)});
+  requests_.push_back({.callback = std::move(callback)});
   finish_requests();
+}
+
+void StatusConfirmer::start_round() {
+  const TimePoint now = runtime_.now();
+  if (requests_.empty() || requests_.back().id != 0 || (now < round_time_ && requests_.size() <= kMaxRequestCount))
+    return;
+  round_time_ = now + std::min(kRoundIntervalPerNode * static_cast<int>(map_.nodes.size()), kMaxRoundInterval);
+  const std::uint64_t id = make_id();
+  for (auto request = requests_.rbegin(); request != requests_.rend() && request->id == 0; ++request) {
+    request->id = id;
+    request->deadline = now + kTimeout;
+  }
 }
 
 std::uint64_t StatusConfirmer::record_heartbeat(const control::Heartbeat& heartbeat) {
@@ -46,8 +62,9 @@ std::uint64_t StatusConfirmer::record_heartbeat(const control::Heartbeat& heartb
 }
 
 void StatusConfirmer::finish_requests() {
+  start_round();
   detect_pause();
-  while (!requests_.empty()) {
+  while (!requests_.empty() && requests_.front().id != 0) {
     Request& request = requests_.front();
     const std::uint32_t silent_count = count_silent_nodes(request.id);
     if (silent_count > 0 && runtime_.now() < request.deadline && requests_.size() <= kMaxRequestCount) return;

@@ -35,8 +35,8 @@ class StatusConfirmer {
 
  private:
   struct Request {
-    std::uint64_t id = 0;
-    TimePoint deadline;
+    std::uint64_t id = 0;  // 0 until the next round begins.
+    TimePoint deadline = kNever;
     Callback callback;
   };
 
@@ -47,6 +47,7 @@ class StatusConfirmer {
 
   std::uint64_t make_id();
   void detect_pause();
+  void start_round();
   [[nodiscard]] NodeState get_state(std::size_t node) const;
   [[nodiscard]] std::uint32_t count_silent_nodes(std::uint64_t request_id) const;
 
@@ -56,6 +57,7 @@ class StatusConfirmer {
   TimePoint run_time_;          // When this process was last seen to run.
   std::uint64_t pause_id_ = 0;  // A heartbeat with a lower id may have waited in its socket during a pause.
   std::uint64_t last_id_ = 0;   // Starts at a random value, so that the ids of two terms differ.
+  TimePoint round_time_ = TimePoint::min();  // No request gets a new id before.
   std::vector<NodeState> nodes_;
   std::deque<Request> requests_;
 };
