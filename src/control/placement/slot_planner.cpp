@@ -292,7 +292,14 @@ std::optional<DiskId> SlotPlanner::select_destination(GroupId id, std::size_t sl
 
 void SlotPlanner::exclude_destinations(const std::set<NodeId>& nodes) {
   for (const NodeId node : nodes) {
-    for (DiskLoad& load : loads_[node]) load.accepts_slots = load.accepts_lost_slots = false;
+    for (DiskLoad& load : loads_[node]) load.accepts_lost_slots = false;
+  }
+  avoid_destinations(nodes);
+}
+
+void SlotPlanner::avoid_destinations(const std::set<NodeId>& nodes) {
+  for (const NodeId node : nodes) {
+    for (DiskLoad& load : loads_[node]) load.accepts_slots = false;
     update_candidate(node);
   }
 }

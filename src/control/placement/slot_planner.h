@@ -77,6 +77,9 @@ class SlotPlanner {
   // No move gives a slot to one of `nodes`.
   void exclude_destinations(const std::set<NodeId>& nodes);
 
+  // The same, except for a lost slot that no other node can take.
+  void avoid_destinations(const std::set<NodeId>& nodes);
+
   // Repair: spreads the slots of nodes that are out, of failed disks and of `emptied_disks` over all other disks. A
   // slot stays where its group has too few synced or too many joining members, or no other node is available. A
   // draining node is the last choice.

@@ -95,10 +95,7 @@ class ControllerProcess final : public Controller {
 
   Result<ClusterStatus> get_status() override {
     if (!is_leader()) return make_not_leader_error();
-    if (Status error = terms_.get_rollback_detector().check_current(); !error.ok()) return error;
-    ClusterStatus status = get_leader().get_activity().make_status();
-    describe_leader(status);
-    return status;
+    return complete_status(get_leader().get_activity().make_status());
   }
 
   Result<Overview> get_overview(const OverviewQuery& query) override {
@@ -149,6 +146,13 @@ class ControllerProcess final : public Controller {
     }
     return absl::UnavailableError(
         "the controller is not the leader: list the addresses of all controllers, and check that etcd has a majority");
+  }
+
+  Result<ClusterStatus> complete_status(ClusterStatus status) {
+    if (!is_leader()) return make_not_leader_error();
+    if (Status error = terms_.get_rollback_detector().check_current(); !error.ok()) return error;
+    describe_leader(status);
+    return status;
   }
 
   void describe_leader(ClusterStatus& status) {
@@ -285,7 +289,7 @@ class ControllerProcess final : public Controller {
             responder.send_error(status);
             return;
           }
-          terms_.find_prober()->record_failures(heartbeat.failing_nodes);
+          terms_.find_prober()->record_failures(heartbeat.identity.id, heartbeat.failing_nodes);
           if (const Result<bool> counts = terms_.find_prober()->check_heartbeat(heartbeat); !counts.value_or(false)) {
             counts.ok() ? responder.send_reply({.interval = kProbedHeartbeatInterval})
                         : responder.send_error(counts.status());
@@ -337,9 +341,11 @@ class ControllerProcess final : public Controller {
     const rpc::Access admin = rpc::Access::kAdmin;
     register_leader_handler<control::GetStatus>(admin, [this](const auto& request, const auto& responder) {
       const auto send_status = [this, responder](std::uint32_t silent_node_count) {
-        Result<ClusterStatus> status = get_status();
-        if (status.ok()) status->silent_node_count = std::max(status->silent_node_count, silent_node_count);
-        responder.send_result(status);
+        get_leader().request_status([this, responder, silent_node_count](const ClusterStatus& shared_status) {
+          Result<ClusterStatus> status = complete_status(shared_status);
+          if (status.ok()) status->silent_node_count = std::max(status->silent_node_count, silent_node_count);
+          responder.send_result(status);
+        });
       };
       if (!get_leader().get_health().is_capacity_measured(runtime_.now())) {
         responder.send_error(absl::UnavailableError("the new leader is waiting for the nodes' reports"));
@@ -350,10 +356,12 @@ class ControllerProcess final : public Controller {
       }
     });
     register_leader_handler<control::ListNodes>(admin, [this](const auto&, const auto& responder) {
-      responder.send_reply({get_leader().get_health().list_nodes()});
+      get_leader().get_queries().add_request(
+          responder, [this] { return control::ListNodes::Reply{get_leader().get_health().list_nodes()}; });
     });
     register_leader_handler<control::ListTenants>(admin, [this](const auto& request, const auto& responder) {
-      responder.send_reply(list_tenants(state_.get_tenants(), request));
+      get_leader().get_queries().add_request(responder,
+                                             [this, request] { return list_tenants(state_.get_tenants(), request); });
     });
     register_leader_handler<control::GetServiceHistory>(
         rpc::Access::kClusterOrAdmin, [this](const auto& request, auto responder) {
@@ -397,8 +405,10 @@ class ControllerProcess final : public Controller {
           scope_.spawn(forward_disk_change(client_, maps.get_map(), maps.get_reports(), request, responder));
         });
     register_leader_handler<control::ListLostGroups>(admin, [this](const auto&, const auto& responder) {
-      responder.send_reply(
-          {list_lost_groups(get_leader().get_maps().get_map(), get_leader().get_maps().get_reports())});
+      get_leader().get_queries().add_request(responder, [this] {
+        const MapManager& maps = get_leader().get_maps();
+        return control::ListLostGroups::Reply{list_lost_groups(maps.get_map(), maps.get_reports())};
+      });
     });
     register_leader_handler<control::AbandonGroups>(admin, queue_change);
     register_leader_handler<control::SetMaintenance>(
@@ -417,11 +427,13 @@ class ControllerProcess final : public Controller {
     register_leader_handler<control::CheckStop>(
         rpc::Access::kAdmin, [this](const auto& request, const auto& responder) {
           get_leader().get_confirmer().add_request([this, request, responder](std::uint32_t silent_node_count) {
-            Result<StopVerdict> verdict =
-                check_stop(get_map(), get_leader().get_maps().get_reports(), state_.get_maintenance(), request.nodes);
-            if (verdict.ok() && verdict->obstacle.empty() && silent_node_count > 0)
-              verdict = make_silent_nodes_error(silent_node_count);
-            responder.send_result(verdict);
+            get_leader().get_queries().add_request(responder, [this, request, silent_node_count] {
+              Result<StopVerdict> verdict =
+                  check_stop(get_map(), get_leader().get_maps().get_reports(), state_.get_maintenance(), request.nodes);
+              if (verdict.ok() && verdict->obstacle.empty() && silent_node_count > 0)
+                verdict = make_silent_nodes_error(silent_node_count);
+              return verdict;
+            });
           });
         });
     register_leader_handler<control::ReportRollout>(rpc::Access::kAdmin, [this](auto request, const auto& responder) {
@@ -440,11 +452,12 @@ class ControllerProcess final : public Controller {
   }
 
   void register_monitoring_handlers() {
-    register_leader_handler<control::ReportUsage>(
-        rpc::Access::kCluster, [this](control::ReportUsage request, const auto& responder) {
-          terms_.find_prober()->record_failures(request.failing_nodes);
-          responder.send_reply({get_leader().get_activity().store_report(std::move(request))});
-        });
+    register_leader_handler<control::ReportUsage>(rpc::Access::kCluster, [this](control::ReportUsage request,
+                                                                                const auto& responder) {
+      if (!request.failing_nodes.empty())
+        terms_.find_prober()->record_failures(server_.get_peer_host(responder.get_session_id()), request.failing_nodes);
+      responder.send_reply({get_leader().get_activity().store_report(std::move(request))});
+    });
     register_leader_handler<control::ReportStorage>(rpc::Access::kCluster,
                                                     [this](control::ReportStorage request, const auto& responder) {
                                                       StorageTable& storage = get_leader().get_health().get_storage();
@@ -470,7 +483,7 @@ class ControllerProcess final : public Controller {
     register_leader_handler<control::GetOverview>(
         rpc::Access::kClusterOrAdmin, [this](control::GetOverview request, const auto& responder) {
           request.query.max_tenant_count = std::min(request.query.max_tenant_count, kMaxOverviewTenantCount);
-          responder.send_result(get_overview(request.query));
+          get_leader().get_queries().add_request(responder, [this, request] { return get_overview(request.query); });
         });
   }
 

@@ -285,6 +285,7 @@ void MapManager::update_placement(const std::set<DiskId>& emptied_disks) {
   for (const auto& entry : state_.get_maintenance().entries) maintenance_nodes.insert(entry.node);
   planner.set_maintenance_nodes(std::move(maintenance_nodes));
   planner.exclude_destinations(cut_off_detector_.list_nodes(Duration::zero()));
+  planner.avoid_destinations(cut_off_detector_.get_minority());
   planner.set_declared_lost_nodes(list_declared_lost_nodes());
   planner.release_temporary_members();
   planner.replace_lost_members(emptied_disks);

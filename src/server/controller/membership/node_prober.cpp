@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <iterator>
+#include <set>
 
 #include "control/client/map_client.h"
 #include "control/client/recovery_messages.h"
@@ -32,11 +34,12 @@ bool has_answered(const rpc::Peer& peer, const Status& status) {
 
 }  // namespace
 
-void NodeProber::record_failures(const std::vector<NodeId>& nodes) {
+void NodeProber::record_failures(const FailureReporter& reporter, const std::vector<NodeId>& nodes) {
   const TimePoint now = runtime_.now();
   for (const NodeId node : nodes) {
     Suspicion& suspicion = suspicions_.try_emplace(node, Suspicion{now, now}).first->second;
-    if (std::exchange(suspicion.report_time, now) < now - kValidityTime) suspicion.start_time = now;
+    if (std::exchange(suspicion.report_time, now) < now - kValidityTime) suspicion = {now, now};
+    suspicion.reporters[reporter] = now;
   }
 }
 
@@ -73,6 +76,7 @@ Task<> NodeProber::probe_target(Target target, bool needs_reference) {
   const bool is_conclusive = !needs_reference || (reference && co_await call_target(*reference));
   TargetState& state = targets_[target];
   state.next_probe_time = runtime_.now() + kProbeInterval;
+  state.is_last_probe_failed = !has_replied;
   if (has_replied) {
     state.reply_time = runtime_.now();
     state.failure_count = 0;
@@ -126,15 +130,18 @@ std::vector<std::string> NodeProber::describe_unreachable_nodes() const {
     if (state.failure_count >= kMaxFailureCount && state.heartbeat_time >= runtime_.now() - kValidityTime)
       nodes.push_back(describe_failure(target.first, target.second));
   }
-  std::vector<NodeId> ids;
-  for (const auto& entry : suspicions_) {
-    const NodeId id = entry.first;
-    if (id < map_.nodes.size() && map_.nodes[id].up && is_suspected(id) && !is_unreachable(id)) ids.push_back(id);
+  ReportedFailures failures;
+  std::set<NodeId> confirmed_nodes;
+  for (const auto& [id, suspicion] : suspicions_) {
+    if (id >= map_.nodes.size() || !map_.nodes[id].up || !is_suspected(id) || is_unreachable(id)) continue;
+    const auto target = targets_.find({id, map_.nodes[id].address});
+    if (target != targets_.end() && target->second.is_last_probe_failed) confirmed_nodes.insert(id);
+    for (const auto& [reporter, time] : suspicion.reporters) {
+      if (time >= runtime_.now() - kValidityTime) failures[reporter].insert(id);
+    }
   }
-  if (!ids.empty()) {
-    nodes.push_back(fmt::format("some nodes or gateways cannot reach node{} {}: check the firewalls and the network",
-                                ids.size() == 1 ? "" : "s", fmt::join(ids, ", ")));
-  }
+  std::ranges::move(attribute_failures(std::move(failures), confirmed_nodes, map_.nodes.size()),
+                    std::back_inserter(nodes));
   return nodes;
 }
 

@@ -10,6 +10,7 @@
 #include "base/task.h"
 #include "control/client/messages.h"
 #include "net/rpc/client.h"
+#include "server/controller/membership/failure_attribution.h"
 
 namespace tierq {
 
@@ -21,7 +22,7 @@ class NodeProber {
   NodeProber(rpc::Client& client, const ClusterMap& map) : client_(client), runtime_(client.get_runtime()), map_(map) {}
 
   // Takes a process's `MapClient::list_failing_nodes`.
-  void record_failures(const std::vector<NodeId>& nodes);
+  void record_failures(const FailureReporter& reporter, const std::vector<NodeId>& nodes);
 
   // Returns whether the heartbeat may count. That is false before the first reply at a new address, and an error while
   // the node is unreachable.
@@ -33,8 +34,8 @@ class NodeProber {
   // Whether `node`, which is in the map, was found unreachable at the address there.
   [[nodiscard]] bool is_unreachable(NodeId node) const;
 
-  // Names each unreachable node that still sends heartbeats, and its address. A last element names the nodes that are
-  // up although other processes fail to reach them.
+  // Names each unreachable node that still sends heartbeats, and its address. Further elements explain the failures to
+  // reach nodes that are up. See `attribute_failures`.
   [[nodiscard]] std::vector<std::string> describe_unreachable_nodes() const;
 
   // `on_checked` runs after the next heartbeat of `node`, or with kUnavailable if that is overdue.
@@ -48,11 +49,13 @@ class NodeProber {
     TimePoint reply_time = TimePoint::min();       // Of the last probe that succeeded.
     TimePoint next_probe_time = TimePoint::min();  // `kNever` during a probe.
     int failure_count = 0;                         // Of consecutive probes.
+    bool is_last_probe_failed = false;             // Even if the reference did not answer either.
   };
 
   struct Suspicion {
     TimePoint start_time;
     TimePoint report_time;
+    std::map<FailureReporter, TimePoint> reporters;  // With the time of their last report.
   };
 
   [[nodiscard]] bool is_suspected(NodeId node) const;

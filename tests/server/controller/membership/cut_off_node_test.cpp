@@ -48,6 +48,18 @@ TEST_F(CutOffNodeTest, SlotsLeaveANodeThatThreeOthersCannotCall) {
   expect_slots_to_leave_and_return(5);
 }
 
+TEST_F(CutOffNodeTest, NodesOfAMachineThatIsCutOffGetNoSlotsOfALostNode) {
+  start_cluster(20);
+  const std::vector<NodeId> machine = {0, 1, 2, 3};
+  const std::vector<NodeId> others = {4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18};
+  cut_links(machine, others);
+  cut_links(others, machine);
+  const std::vector<std::uint32_t> initial_counts = count_node_slots(get_map());
+  kill_node(nodes_[19]);
+  ASSERT_TRUE(wait_until([&] { return count_node_slots(get_map())[19] == 0; }, 2min));
+  for (const NodeId node : machine) EXPECT_LE(count_node_slots(get_map())[node], initial_counts[node]) << node;
+}
+
 TEST_F(CutOffNodeTest, PartitionMovesOnlyTheSlotsOfALostNode) {
   start_cluster(11);
   const std::vector<NodeId> left = {0, 1, 2};

@@ -61,6 +61,12 @@ TEST_F(UnreachableNodeTest, MemberWhosePortClosesStaysDownUntilItAnswers) {
   EXPECT_TRUE(wait_until([&] { return get_map().nodes[5].up; }, 5s));
 }
 
+TEST_F(UnreachableNodeTest, NodeWhoseHeartbeatsAreAnsweredLateStaysUp) {
+  start_cluster(10);
+  nodes_[5].process->set_link_fault({.round_trip = 1400ms});
+  EXPECT_FALSE(wait_until([&] { return !get_map().nodes[5].up; }, 20s));
+}
+
 TEST_F(UnreachableNodeTest, NodeThatOnlyOnePeerCannotReachStaysUp) {
   start_cluster(10);
   simulator_.get_network().add_partition({nodes_[0].process}, {nodes_[5].process});
@@ -79,6 +85,24 @@ TEST_F(UnreachableNodeTest, StatusNamesANodeThatOnlyTheLeaderReachesUntilItsLink
   EXPECT_THAT(get_status().unreachable_nodes, testing::ElementsAre(testing::HasSubstr("node 5:")));
   simulator_.get_network().heal_partitions();
   EXPECT_TRUE(wait_until([&] { return get_status().unreachable_nodes.empty(); }, 20s));
+}
+
+TEST_F(UnreachableNodeTest, StatusNamesANodeThatFailsToCallAllOthersInTheirPlace) {
+  config_.out_timeout = 1h;
+  start_cluster(10);
+  for (NodeId node = 1; node < 10; ++node) {
+    simulator_.get_network().add_partition({nodes_[0].process}, {nodes_[node].process});
+    call_node(0, node);
+  }
+  simulator_.run_for(10s);
+  EXPECT_THAT(get_status().unreachable_nodes,
+              testing::ElementsAre(testing::StartsWith("node 0 cannot reach most nodes:")));
+
+  for (NodeId node = 1; node < 10; ++node) call_node(node, 0);
+  simulator_.run_for(10s);
+  EXPECT_THAT(get_status().unreachable_nodes,
+              testing::ElementsAre(testing::StartsWith("node 0 cannot reach most nodes:"),
+                                   testing::HasSubstr("cannot reach node 0:")));
 }
 
 TEST_F(UnreachableNodeTest, StatusNamesTheNodesIfAllPortsAreClosed) {
