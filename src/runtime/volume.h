@@ -43,6 +43,9 @@ class VolumeFile {
   // Returns fewer than `size` bytes only at the end of the file.
   virtual Result<Bytes> read(std::uint64_t offset, std::uint64_t size) = 0;
 
+  // The same from the device and not from a cache, for a range that is synced.
+  virtual Result<Bytes> read_uncached(std::uint64_t offset, std::uint64_t size) = 0;
+
   // Writes the concatenation of `buffers`.
   virtual Status write(std::uint64_t offset, std::span<const Buffer> buffers) = 0;
 

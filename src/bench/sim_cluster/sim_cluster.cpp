@@ -231,6 +231,7 @@ Status SimCluster::start_role(NodeHost& host) {
   if (config_.rack_count > 0) config.rack = fmt::format("rack-{}", host.id % config_.rack_count);
   config.rack = host.rack.value_or(config.rack);
   if (config_.zone_count > 0) config.zone = fmt::format("zone-{}", host.id % config_.zone_count);
+  config.zone = host.zone.value_or(config.zone);
   for (const ControllerHost& controller : controllers_) {
     if (controller.role) host.start_epoch = std::max(host.start_epoch, controller.role->get_map().epoch);
   }

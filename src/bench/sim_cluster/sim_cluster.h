@@ -127,6 +127,7 @@ class SimCluster {
   // sets it.
   // Applies from the node's next start.
   void set_rack(NodeId node, std::string rack) { nodes_.at(node).rack = std::move(rack); }
+  void set_zone(NodeId node, std::string zone) { nodes_.at(node).zone = std::move(zone); }
 
   // Appends a disk to the node's configuration.
   void configure_disk(NodeId node) { ++nodes_.at(node).added_disk_count; }
@@ -159,6 +160,7 @@ class SimCluster {
     bool is_declared_empty = false;
     std::uint8_t added_disk_count = 0;
     std::optional<std::string> rack;
+    std::optional<std::string> zone;
     std::uint64_t boot_count = 1;  // Of the machine.
     std::unique_ptr<SimStorage> storage;
     std::unique_ptr<Node> role;

@@ -13,6 +13,12 @@ constexpr std::uint64_t kSectorSize = 512;
 // That the power fails before any one change or sync of the job that a crash interrupts.
 constexpr double kPowerLossProbability = 0.4;
 
+// Returns null unless `directory.cached_files` has the file `name` up to the offset `end`.
+const SimFile* find_cached_file(const SimDirectory& directory, const std::string& name, std::uint64_t end) {
+  const auto file = directory.cached_files.find(name);
+  return file != directory.cached_files.end() && end <= file->second.get_size() ? &file->second : nullptr;
+}
+
 }  // namespace
 
 std::uint64_t SimDirectory::get_used_bytes() const {
@@ -26,6 +32,11 @@ class SimVolume::File final : public VolumeFile {
   File(SimVolume& volume, std::string name, SimFile& file) : volume_(volume), name_(std::move(name)), file_(file) {}
 
   Result<Bytes> read(std::uint64_t offset, std::uint64_t size) override {
+    const SimFile* cached = find_cached_file(volume_.get_directory(), name_, offset + size);
+    return cached != nullptr ? cached->read(offset, size) : read_uncached(offset, size);
+  }
+
+  Result<Bytes> read_uncached(std::uint64_t offset, std::uint64_t size) override {
     const SimDirectory& directory = volume_.get_directory();
     if (!directory.read_error.ok() && name_.ends_with(directory.read_error_suffix)) return directory.read_error;
     return file_.read(offset, size);
@@ -63,7 +74,7 @@ class SimVolume::File final : public VolumeFile {
     return absl::OkStatus();
   }
 
-  Status read_device_block(std::uint64_t offset) override { return read(offset, kVolumeBlockSize).status(); }
+  Status read_device_block(std::uint64_t offset) override { return read_uncached(offset, kVolumeBlockSize).status(); }
   void drop_cached_range(std::uint64_t /*offset*/, std::uint64_t /*size*/) override {}
   Result<std::uint64_t> get_size() override { return file_.get_size(); }
   Result<std::vector<Range>> list_data_ranges() override { return file_.list_data_ranges(); }
@@ -187,17 +198,21 @@ void SimVolume::submit_read(Job job, Job on_done) { reads_.spawn(run_read(std::m
 // The job runs first, so a slow read can return what a write has replaced meanwhile.
 Task<> SimVolume::run_read(Job job, Job on_done) {
   job();
-  co_await sleep_for(runtime_, disk_.get_config().read_miss_latency);
+  co_await sleep_for(runtime_,
+                     disk_.get_config().read_miss_latency + std::exchange(get_directory().next_read_delay, {}));
   on_done();
 }
 
 std::optional<SharedView> SimVolume::find_cached_range(const std::string& name, std::uint32_t offset,
                                                        std::uint32_t size) {
   const SimDirectory& directory = get_directory();
+  if (const SimFile* cached = find_cached_file(directory, name, std::uint64_t{offset} + size))
+    return SharedView::take_bytes(cached->read(offset, size));
   const auto file = directory.files.find(name);
   const double miss_probability = disk_.get_config().read_miss_probability;
   if (file == directory.files.end() || file->second.get_size() < std::uint64_t{offset} + size ||
-      !directory.read_error.ok() || (miss_probability > 0 && random_.draw_bool(miss_probability))) {
+      directory.next_read_delay > Duration::zero() || !directory.read_error.ok() ||
+      (miss_probability > 0 && random_.draw_bool(miss_probability))) {
     return std::nullopt;
   }
   return SharedView::take_bytes(file->second.read(offset, size));

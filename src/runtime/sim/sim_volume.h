@@ -16,6 +16,8 @@ struct SimDirectory {
   [[nodiscard]] std::uint64_t get_used_bytes() const;
 
   std::map<std::string, SimFile> files;
+  std::map<std::string, SimFile> cached_files;  // A read that may use the page cache prefers the ranges of these.
+  Duration next_read_delay{};                   // Added to the next read job, as by a slow sector.
   Status read_error;  // Unless OK, the result of every read of a file whose name has the suffix.
   std::string read_error_suffix;
   Status write_error;                           // Unless OK, the result of every change.

@@ -10,6 +10,7 @@
 #include <atomic>
 #include <climits>
 #include <deque>
+#include <memory>
 
 #include "runtime/real/boot_clock.h"
 #include "storage/engine/cached_files.h"
@@ -133,6 +134,13 @@ class OpenFile final : public VolumeFile {
     return bytes;
   }
 
+  Result<Bytes> read_uncached(std::uint64_t offset, std::uint64_t size) override {
+    Result<Bytes> bytes = read_direct(offset, size);
+    if (!absl::IsUnimplemented(bytes.status())) return bytes;
+    drop_cached_range(offset - (offset % kVolumeBlockSize), round_up_to_block(size + (offset % kVolumeBlockSize)));
+    return read(offset, size);
+  }
+
   Status write(std::uint64_t offset, std::span<const Buffer> buffers) override {
     std::vector<iovec> parts;
     const auto add_part = [&](const char* data, std::size_t size) {
@@ -167,21 +175,11 @@ class OpenFile final : public VolumeFile {
     posix_fadvise(file_.get(), static_cast<off_t>(offset), static_cast<off_t>(size), POSIX_FADV_DONTNEED);
   }
 
-  // The kernel evicts no part of a large folio, so only a file system without O_DIRECT gets the advice.
   Status read_device_block(std::uint64_t offset) override {
     const off_t data_offset = lseek(file_.get(), static_cast<off_t>(offset), SEEK_DATA);
     if (data_offset < 0)
       return errno == ENXIO ? absl::NotFoundError(name_ + " has no more data") : check_call(data_offset);
-    const std::uint64_t block_offset = data_offset / kVolumeBlockSize * kVolumeBlockSize;
-    const int flags = fcntl(file_.get(), F_GETFL);
-    if (fcntl(file_.get(), F_SETFL, flags | O_DIRECT) != 0) drop_cached_range(block_offset, kVolumeBlockSize);
-    alignas(kVolumeBlockSize) std::array<char, kVolumeBlockSize> block{};
-    const ssize_t count = pread(file_.get(), block.data(), block.size(), static_cast<off_t>(block_offset));
-    const Status status = count < 0 && errno == EINVAL
-                              ? absl::UnimplementedError(name_ + " refuses a direct read of 4 KiB")
-                              : check_call(count);
-    fcntl(file_.get(), F_SETFL, flags);
-    return status;
+    return read_direct(data_offset / kVolumeBlockSize * kVolumeBlockSize, kVolumeBlockSize).status();
   }
 
   Result<std::uint64_t> get_size() override {
@@ -202,6 +200,28 @@ class OpenFile final : public VolumeFile {
   }
 
  private:
+  // The kernel evicts no part of a large folio, so only a file system without O_DIRECT gets the advice. Fails with
+  // kUnimplemented if a direct read needs a larger alignment than `kVolumeBlockSize`.
+  Result<Bytes> read_direct(std::uint64_t offset, std::uint64_t size) {
+    const std::uint64_t begin = offset / kVolumeBlockSize * kVolumeBlockSize;
+    const std::uint64_t block_bytes = round_up_to_block(offset + size) - begin;
+    Bytes buffer(block_bytes + kVolumeBlockSize, '\0');
+    void* blocks = buffer.data();
+    std::size_t space = buffer.size();
+    std::align(kVolumeBlockSize, block_bytes, blocks, space);
+
+    const int flags = fcntl(file_.get(), F_GETFL);
+    if (fcntl(file_.get(), F_SETFL, flags | O_DIRECT) != 0) drop_cached_range(begin, block_bytes);
+    const ssize_t count = pread(file_.get(), blocks, block_bytes, static_cast<off_t>(begin));
+    const Status status = count < 0 && errno == EINVAL
+                              ? absl::UnimplementedError(name_ + " refuses direct reads of 4 KiB blocks")
+                              : check_call(count);
+    fcntl(file_.get(), F_SETFL, flags);
+    if (!status.ok()) return status;
+    const std::string_view content(static_cast<const char*>(blocks), static_cast<std::size_t>(count));
+    return Bytes(content.substr(std::min<std::size_t>(offset - begin, content.size()), size));
+  }
+
   Status check_call(std::int64_t result) { return volume_.check_call(result, name_); }
 
   FileVolume& volume_;
