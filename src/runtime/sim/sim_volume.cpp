@@ -69,7 +69,11 @@ class SimVolume::File final : public VolumeFile {
   Status sync() override {
     if (Status status = volume_.start_change(); !status.ok()) return status;
     if (auto changes = volume_.unsynced_changes_.extract(name_)) {
-      for (Change& change : changes.mapped()) apply_change(file_, std::move(change));
+      const auto cached = volume_.get_directory().cached_files.find(name_);
+      for (Change& change : changes.mapped()) {
+        if (cached != volume_.get_directory().cached_files.end()) apply_change(cached->second, change);
+        apply_change(file_, std::move(change));
+      }
     }
     return absl::OkStatus();
   }

@@ -118,42 +118,41 @@ Result<bool> ShardStore::contains_shard(const ShardId& id) {
   return entry && !entry->is_suspect;
 }
 
-void ShardStore::start_read(const ShardId& id, bool verify_data, ReadCallback on_read) {
+void ShardStore::start_read(const ShardId& id, ShardReadMode mode, ReadCallback on_read) {
   const Bytes key = catalog_.make_catalog_key(id);
   if (const auto change = pending_changes_.find(key); change != pending_changes_.end()) {
-    read_entry(change->second.entry.value_or(CatalogEntry{.id = id}), verify_data, std::move(on_read));
+    read_entry(change->second.entry.value_or(CatalogEntry{.id = id}), mode, std::move(on_read));
     return;
   }
-  storage_.read(
-      key, /*allows_file_range=*/false,
-      [this, id = id, verify_data, on_read = std::move(on_read)](Result<std::optional<StoredValue>> value) mutable {
-        if (!value.ok()) {
-          on_read(value.status());
-          return;
-        }
-        const StoredValue stored = std::move(*value).value_or(StoredValue{});
-        read_entry(ShardCatalog::parse_entry(std::move(id), stored.bytes), verify_data, std::move(on_read));
-      });
+  storage_.read(key, /*allows_file_range=*/false,
+                [this, id = id, mode, on_read = std::move(on_read)](Result<std::optional<StoredValue>> value) mutable {
+                  if (!value.ok()) {
+                    on_read(value.status());
+                    return;
+                  }
+                  const StoredValue stored = std::move(*value).value_or(StoredValue{});
+                  read_entry(ShardCatalog::parse_entry(std::move(id), stored.bytes), mode, std::move(on_read));
+                });
 }
 
 // A write may have replaced the shard, and freed its earlier bytes, since `entry` was found.
-void ShardStore::read_entry(const CatalogEntry& entry, bool verify_data, ReadCallback on_read) {
-  read_data(entry, verify_data,
-            [this, entry, verify_data, on_read = std::move(on_read)](Result<ShardView> shard) mutable {
-              if (shard.ok()) {
-                on_read(std::move(shard));
-                return;
-              }
-              const std::optional<CatalogEntry> current = find_entry(entry.id).value_or(entry);
-              if (current && current->address != entry.address) {
-                read_entry(*current, verify_data, std::move(on_read));
-              } else {
-                on_read(current ? shard.status() : absl::NotFoundError("the shard is not on this disk"));
-              }
-            });
+void ShardStore::read_entry(const CatalogEntry& entry, ShardReadMode mode, ReadCallback on_read) {
+  read_data(entry, mode, [this, entry, mode, on_read = std::move(on_read)](Result<ShardView> shard) mutable {
+    if (shard.ok()) {
+      on_read(std::move(shard));
+      return;
+    }
+    const std::optional<CatalogEntry> current = find_entry(entry.id).value_or(entry);
+    if (current && current->address != entry.address) {
+      read_entry(*current, mode, std::move(on_read));
+    } else {
+      on_read(current ? shard.status() : absl::NotFoundError("the shard is not on this disk"));
+    }
+  });
 }
 
-void ShardStore::read_data(const CatalogEntry& entry, bool verify_data, ReadCallback on_read) {
+void ShardStore::read_data(const CatalogEntry& entry, ShardReadMode mode, ReadCallback on_read) {
+  const bool verify_data = mode != ShardReadMode::kUnverified;
   if (!entry.address) {
     const Bytes key = catalog_.make_data_key(entry.id);
     storage_.read(
@@ -164,6 +163,12 @@ void ShardStore::read_data(const CatalogEntry& entry, bool verify_data, ReadCall
     return;
   }
   const LogAddress address = *entry.address;
+  if (mode == ShardReadMode::kFromDevice) {
+    jobs_.submit_read([volume_id = binding_.volume_id, address, id = entry.id](
+                          Volume& volume) { return read_uncached_log_entry(volume, volume_id, address, id); },
+                      std::move(on_read));
+    return;
+  }
   if (auto cached = get_volume().find_cached_range(make_segment_name(address.segment), address.offset, address.size)) {
     on_read(parse_log_entry(binding_.volume_id, address, entry.id, std::move(*cached), verify_data));
     return;

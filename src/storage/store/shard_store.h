@@ -11,6 +11,12 @@
 
 namespace tierq {
 
+enum class ShardReadMode : std::uint8_t {
+  kUnverified,  // The data may be a file range.
+  kVerified,
+  kFromDevice,  // Verified, and for a shard in the log never from the page cache.
+};
+
 // The checksummed shards on one disk of a running node. A write is durable after one sync of the disk's log. The index
 // takes its address later, and lookups see it meanwhile. docs/developers/storage-format.md has the order of the writes.
 class ShardStore {
@@ -30,9 +36,9 @@ class ShardStore {
   // periodically, once the write that marks the index as format 5 has started.
   void enable_log(std::uint64_t cluster_id, NodeId node_id);
 
-  // Results are as for `ShardCatalog::read_shard`. Without `verify_data`, the data may be a file range. `on_read` runs
-  // before this returns if no device is needed, and otherwise from the event loop.
-  void start_read(const ShardId& id, bool verify_data, ReadCallback on_read);
+  // Results are as for `ShardCatalog::read_shard`. `on_read` runs before this returns if no device is needed, and
+  // otherwise from the event loop.
+  void start_read(const ShardId& id, ShardReadMode mode, ReadCallback on_read);
 
   // Replaces a shard of the same id. Writes that start together share a sync. Fails with kOutOfRange on a full volume.
   void start_write(CatalogEntry entry, Shard shard, WriteCallback on_durable);
@@ -99,8 +105,8 @@ class ShardStore {
 
   void postpone_formatting(const Status& status);
   void finish_formatting(const Superblock& superblock);
-  void read_entry(const CatalogEntry& entry, bool verify_data, ReadCallback on_read);
-  void read_data(const CatalogEntry& entry, bool verify_data, ReadCallback on_read);
+  void read_entry(const CatalogEntry& entry, ShardReadMode mode, ReadCallback on_read);
+  void read_data(const CatalogEntry& entry, ShardReadMode mode, ReadCallback on_read);
   void index_entry(const LogEntry& appended);
 
   // Replaces `released`, if set, by `entry`. No `entry` erases the shard.

@@ -47,8 +47,10 @@ class FileVolumeTest : public testing::Test {
   }
 
   Result<ShardView> read_shard(std::uint64_t number, bool verify_data) {
-    return await_result<Result<ShardView>>(
-        [&](const auto& callback) { store_->start_read(make_id(number), verify_data, callback); });
+    return await_result<Result<ShardView>>([&](const auto& callback) {
+      store_->start_read(make_id(number), verify_data ? ShardReadMode::kVerified : ShardReadMode::kUnverified,
+                         callback);
+    });
   }
 
   std::filesystem::path get_disk_path() { return directory_.get_path() / "disk"; }
@@ -64,6 +66,18 @@ class FileVolumeTest : public testing::Test {
   std::unique_ptr<Storage> storage_;
   std::unique_ptr<ShardStore> store_;
 };
+
+// Packed entries begin and end within a block, and the last one ends the file.
+TEST_F(FileVolumeTest, ReadsUnalignedShardsFromTheDevice) {
+  open_store();
+  const std::vector<Bytes> shards{"a", Bytes(1000, 'b'), Bytes((256 * kKiB) + 1, 'c'), "d"};
+  for (std::size_t index = 0; index < shards.size(); ++index) write_shard(index, shards[index]);
+  for (std::size_t index = 0; index < shards.size(); ++index) {
+    const auto shard = await_result<Result<ShardView>>(
+        [&](const auto& callback) { store_->start_read(make_id(index), ShardReadMode::kFromDevice, callback); });
+    EXPECT_EQ(shard.value().data.bytes, shards[index]);
+  }
+}
 
 TEST_F(FileVolumeTest, ReadsShardsOfAllSizesAlsoWithANewIndex) {
   open_store();

@@ -53,7 +53,7 @@ class SimulatedDisk {
 
   Result<Bytes> read_shard(std::uint64_t number) {
     Result<Bytes> data;
-    store->start_read(make_id(number), /*verify_data=*/true, [&](const Result<ShardView>& shard) {
+    store->start_read(make_id(number), ShardReadMode::kVerified, [&](const Result<ShardView>& shard) {
       data = shard.ok() ? Result<Bytes>(Bytes(shard->data.bytes)) : shard.status();
     });
     simulator.run_for(1ms);

@@ -2,9 +2,12 @@
 
 #include <fmt/core.h>
 
+#include <ranges>
+
 #include "storage/device/device_disk.h"
 #include "storage/device/modeled_disk.h"
 #include "storage/device/simulated_device.h"
+#include "storage/protocol/space_refusal.h"
 
 namespace tierq {
 namespace {
@@ -30,6 +33,7 @@ constexpr std::uint64_t kMaxMarkSize = 1;
 // The reserve of the default `min_free_bytes`. A larger value refuses shards earlier, but no more records or marks.
 constexpr std::uint64_t kMaxReserveBytes = 128 * kMiB;
 
+constexpr Duration kScrubTimeout = 24h;
 constexpr Duration kProbeTimeout = 2s;
 constexpr int kMaxFailedProbeCount = 4;
 
@@ -119,13 +123,8 @@ void DiskArray::read_shard(std::uint8_t disk_index, ShardId id, const IoTags& ta
     return;
   }
   if (!is_shareable || shared != shared_reads_.end()) {
-    submit_io(disk_index, IoKind::kRead, tags,
-              [this, disk_index, verify_data, id = std::move(id), callback = std::move(callback)](
-                  const Status& status, const qos::Receipt& receipt, Disk::Completion on_complete) mutable {
-                ReadCallbacks callbacks;
-                callbacks.push_back(std::move(callback));
-                load_shard(disk_index, id, verify_data, status, receipt, std::move(on_complete), std::move(callbacks));
-              });
+    submit_unshared_read(disk_index, std::move(id), tags,
+                         verify_data ? ShardReadMode::kVerified : ShardReadMode::kUnverified, std::move(callback));
     return;
   }
 
@@ -136,9 +135,27 @@ void DiskArray::read_shard(std::uint8_t disk_index, ShardId id, const IoTags& ta
                        [this, disk_index, read_key, id = std::move(id)](
                            const Status& status, const qos::Receipt& receipt, Disk::Completion on_complete) {
                          auto finished = shared_reads_.extract(read_key);
-                         load_shard(disk_index, id, /*verify_data=*/false, status, receipt, std::move(on_complete),
+                         load_shard(disk_index, id, ShardReadMode::kUnverified, status, receipt, std::move(on_complete),
                                     std::move(finished.mapped().callbacks));
                        });
+}
+
+void DiskArray::scrub_shard(std::uint8_t disk_index, const CatalogEntry& entry, ReadCallback callback) {
+  const IoTags tags{.io_class = IoClass::kScrub, .modeled_size = entry.modeled_size, .timeout = kScrubTimeout};
+  const Status status = check_acceptable(disk_index, tags);
+  status.ok() ? submit_unshared_read(disk_index, entry.id, tags, ShardReadMode::kFromDevice, std::move(callback))
+              : callback(status, {});
+}
+
+void DiskArray::submit_unshared_read(std::uint8_t disk_index, ShardId id, const IoTags& tags, ShardReadMode mode,
+                                     ReadCallback callback) {
+  submit_io(disk_index, IoKind::kRead, tags,
+            [this, disk_index, mode, id = std::move(id), callback = std::move(callback)](
+                const Status& status, const qos::Receipt& receipt, Disk::Completion on_complete) mutable {
+              ReadCallbacks callbacks;
+              callbacks.push_back(std::move(callback));
+              load_shard(disk_index, id, mode, status, receipt, std::move(on_complete), std::move(callbacks));
+            });
 }
 
 Disk::Io& DiskArray::submit_io(std::uint8_t disk_index, IoKind kind, IoTags tags, Disk::Callback callback) {
@@ -156,7 +173,7 @@ Disk::Io& DiskArray::submit_io(std::uint8_t disk_index, IoKind kind, IoTags tags
   return disk.submit_io(kind, tags, std::move(callback));
 }
 
-void DiskArray::load_shard(std::uint8_t disk_index, const ShardId& id, bool verify_data, const Status& io_status,
+void DiskArray::load_shard(std::uint8_t disk_index, const ShardId& id, ShardReadMode mode, const Status& io_status,
                            const qos::Receipt& receipt, Disk::Completion on_complete, ReadCallbacks callbacks) {
   if (!io_status.ok()) {
     for (ReadCallback& callback : callbacks) callback(io_status, receipt);
@@ -164,10 +181,11 @@ void DiskArray::load_shard(std::uint8_t disk_index, const ShardId& id, bool veri
   }
   ++units_[disk_index].loading_count;
   const std::uint64_t load_id = next_load_id_++;
-  loads_.emplace(load_id, Load{storage_.get_device().get_clock(), receipt, std::move(callbacks)});
+  loads_.emplace(load_id, Load{storage_.get_device().get_clock(), receipt, std::move(callbacks), disk_index,
+                               /*has_timeout=*/mode != ShardReadMode::kFromDevice});
   get_shards(disk_index)
-      .start_read(id, verify_data,
-                  [this, disk_index, id, verify_data, load_id,
+      .start_read(id, mode,
+                  [this, disk_index, id, mode, load_id,
                    on_complete = std::move(on_complete)](const Result<ShardView>& shard) mutable {
                     on_complete();
                     --units_[disk_index].loading_count;
@@ -175,7 +193,7 @@ void DiskArray::load_shard(std::uint8_t disk_index, const ShardId& id, bool veri
                       storage_.get_device().finish_read(read.mapped());
                     if (!shard.ok()) {
                       mark_suspect_shard(disk_index, id, shard.status());
-                    } else if (verify_data) {
+                    } else if (mode != ShardReadMode::kUnverified) {
                       restore_suspect_shard(disk_index, id, *shard);
                     }
                     finish_load(load_id, shard);
@@ -192,6 +210,7 @@ void DiskArray::finish_load(std::uint64_t load_id, const Result<ShardView>& shar
   for (ReadCallback& callback : load.callbacks) callback(shard, load.receipt);
 }
 
+// The page cache may still have a shard that the scrub has found damaged on the device, which is then stored again.
 bool DiskArray::recheck_shard(std::uint8_t disk_index, const CatalogEntry& entry) {
   const ShardId& id = entry.id;
   const ReadKey key(id.version.write_id, id.stripe, id.shard_index, disk_index, false);
@@ -240,14 +259,17 @@ void DiskArray::restore_suspect_shard(std::uint8_t disk_index, const ShardId& id
 
 void DiskArray::write_shard(std::uint8_t disk_index, ShardId id, std::string_view data, const ShardChecksums& checksums,
                             const IoTags& tags, WriteCallback callback) {
-  const auto get_free_bytes = [&] {
-    return std::min(storage_.get_free_bytes(), get_shards(disk_index).get_free_bytes());
+  const auto lacks_space = [&](std::uint8_t index) {
+    return is_full(index) &&
+           (tags.modeled_size > kMaxMarkSize ||
+            std::min(storage_.get_free_bytes(), get_shards(index).get_free_bytes()) < get_reserve_bytes());
   };
-  const bool lacks_space = disk_index < units_.size() && !is_failed(disk_index) && is_full(disk_index) &&
-                           (tags.modeled_size > kMaxMarkSize || get_free_bytes() < get_reserve_bytes());
+  const auto refuses_shard = [&](std::uint8_t index) { return is_failed(index) || lacks_space(index); };
   const Status refusal =
-      lacks_space ? absl::OutOfRangeError(fmt::format("a node has less than {} bytes of free space", min_free_bytes_))
-                  : check_acceptable(disk_index, tags, /*is_write=*/true);
+      disk_index < units_.size() && !is_failed(disk_index) && lacks_space(disk_index)
+          ? make_space_refusal(min_free_bytes_,
+                               std::ranges::all_of(std::views::iota(std::uint8_t{0}, get_disk_count()), refuses_shard))
+          : check_acceptable(disk_index, tags, /*is_write=*/true);
   if (!refusal.ok()) {
     callback(refusal, {});
     return;
@@ -378,11 +400,18 @@ Status DiskArray::check_acceptable(std::uint8_t disk_index, const IoTags& tags, 
   return absl::OkStatus();
 }
 
+void DiskArray::expire_loads() {
+  const Duration max_start_time = storage_.get_device().get_clock() - DeviceMonitor::kIoTimeout;
+  for (auto load = loads_.begin(); load != loads_.end() && load->second.start_time <= max_start_time;) {
+    const std::uint64_t load_id = load->first;
+    if (load->second.has_timeout || is_failed(load->second.disk_index)) finish_load(load_id, make_late_device_status());
+    load = loads_.upper_bound(load_id);
+  }
+}
+
 void DiskArray::run_maintenance() {
-  DeviceMonitor& device = storage_.get_device();
-  device.advance_clock(runtime_.now());
-  while (!loads_.empty() && device.get_clock() - loads_.begin()->second.start_time >= DeviceMonitor::kIoTimeout)
-    finish_load(loads_.begin()->first, make_late_device_status());
+  storage_.get_device().advance_clock(runtime_.now());
+  expire_loads();
   for (std::uint8_t index = 0; index < get_disk_count(); ++index) maintain_disk(index);
   if (runtime_.now() >= recheck_reset_time_) {
     recent_rechecks_.clear();

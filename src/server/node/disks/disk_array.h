@@ -46,6 +46,10 @@ class DiskArray {
   // A read that the real device delays by `DeviceMonitor::kIoTimeout` ends with kUnavailable, and marks nothing.
   void read_shard(std::uint8_t disk_index, ShardId id, const IoTags& tags, bool verify_data, ReadCallback callback);
 
+  // The same in the scrub class and past the page cache. It waits for a slow device until the disk fails, so
+  // kUnavailable means that the shard has to be read again.
+  void scrub_shard(std::uint8_t disk_index, const CatalogEntry& entry, ReadCallback callback);
+
   // Reads a suspect shard in the background, unless the disk is busy or has just done so. Returns false once
   // these reads have failed for so long that no drain should wait for the shard.
   bool recheck_shard(std::uint8_t disk_index, const CatalogEntry& entry);
@@ -158,6 +162,8 @@ class DiskArray {
     Duration start_time;  // On the clock of the `DeviceMonitor`.
     qos::Receipt receipt;
     ReadCallbacks callbacks;
+    std::uint8_t disk_index = 0;
+    bool has_timeout = true;
   };
 
   // The failed rechecks of one suspect shard.
@@ -173,8 +179,11 @@ class DiskArray {
 
   Status check_acceptable(std::uint8_t disk_index, const IoTags& tags, bool is_write = false);
   Disk::Io& submit_io(std::uint8_t disk_index, IoKind kind, IoTags tags, Disk::Callback callback);
-  void load_shard(std::uint8_t disk_index, const ShardId& id, bool verify_data, const Status& io_status,
+  void load_shard(std::uint8_t disk_index, const ShardId& id, ShardReadMode mode, const Status& io_status,
                   const qos::Receipt& receipt, Disk::Completion on_complete, ReadCallbacks callbacks);
+  void submit_unshared_read(std::uint8_t disk_index, ShardId id, const IoTags& tags, ShardReadMode mode,
+                            ReadCallback callback);
+  void expire_loads();
   void submit_write(std::uint8_t disk_index, CatalogEntry entry, Shard shard, const IoTags& tags,
                     WriteCallback callback);
   void maintain_disk(std::uint8_t disk_index);

@@ -38,10 +38,11 @@ struct Shortage {
 struct PostponedKeys {
   Shortage shortage;
   std::uint64_t byte_count = 0;
-  TimePoint start_time;           // Of the inventory that listed them again, or else of the first postponement.
-  TimePoint retry_time = kNever;  // Set once every record has been checked.
-  bool is_examined = false;       // Every missing key has been restored or postponed.
-  bool has_failed_keys = false;   // Some were postponed for an error, not for a known shortage.
+  TimePoint start_time;                 // Of the inventory that listed them again, or else of the first postponement.
+  TimePoint retry_time = kNever;        // Set once every record has been checked.
+  bool is_examined = false;             // Every missing key has been restored or postponed.
+  bool has_failed_keys = false;         // Some were postponed for an error, not for a known shortage.
+  bool has_unexamined_stripes = false;  // They wait only for the small objects.
 };
 
 // A key whose missing shards are being restored. Several workers can take its stripes.
@@ -227,6 +228,9 @@ class MembershipTable {
   // Follows the current map. A disk takes part only if it works and the map has its entry of `store_ids`.
   void update_memberships(const MapChanges& changes, const std::vector<std::uint64_t>& store_ids);
 
+  // Whether the disk works, and the map has its store id.
+  [[nodiscard]] bool is_disk_ready(std::uint8_t disk_index) const;
+
   // Null if the node is not a member.
   [[nodiscard]] Membership* find_membership(GroupId group) const;
 
@@ -302,9 +306,10 @@ class MembershipTable {
   // Replaces each membership by one for each half of its group. Returns the missing keys, which must be checked again.
   std::vector<Bytes> split_memberships();
 
+  void add_postponed_bytes(Membership& membership, std::uint64_t byte_count, const Shortage& shortage) const;
   void add_membership(const MembershipPtr& membership);
   void remove_membership(GroupId group);
-  void update_membership(GroupId group_id, const std::vector<std::uint64_t>& store_ids);
+  void update_membership(GroupId group_id);
   MembershipPtr make_membership(MembershipInterval membership_interval, std::size_t slot, std::uint8_t disk_index);
   void read_group_state(Membership& membership) const;
 
@@ -313,7 +318,8 @@ class MembershipTable {
   RecordStore& records_;
   DiskArray& disks_;
   Handlers handlers_;
-  Epoch node_change_epoch_ = 0;  // Any change of a node can cost a substitute its shards.
+  std::vector<std::uint64_t> store_ids_;  // By disk.
+  Epoch node_change_epoch_ = 0;           // Any change of a node can cost a substitute its shards.
   absl::btree_map<NodeId, NodeInfo> down_nodes_;
   absl::btree_map<GroupId, MembershipPtr> memberships_;
   absl::btree_set<GroupId> unsynced_groups_;

@@ -11,7 +11,6 @@ constexpr std::size_t kPageSize = 16;
 constexpr Duration kPageInterval = 1ms;  // Lets other events run when the disks take no modeled time.
 constexpr Duration kBusyDelay = 100ms;
 constexpr Duration kScanRetryDelay = 1s;
-constexpr Duration kIoTimeout = 24h;
 constexpr Duration kSaveInterval = 1s;
 constexpr std::size_t kMaxReportBatchSize = 1024;
 
@@ -20,14 +19,14 @@ void stage_cursor(WriteBatch& batch, std::uint8_t disk_index, const auto& cursor
 }
 
 // The disk has refused the read or let it expire, so the status says nothing about the shard.
-bool should_repeat_read(const Status& status) { return is_busy(status) || absl::IsDeadlineExceeded(status); }
+bool should_repeat_read(const Status& status) {
+  return is_busy(status) || absl::IsDeadlineExceeded(status) || absl::IsUnavailable(status);
+}
 
 }  // namespace
 
 Scrubber::Scrubber(NodeState node, Duration last_end_time, std::function<void()> on_finished)
-    : node_(node),
-      schedule_(node.runtime, node.storage, node.config.scrub_interval, last_end_time),
-      on_finished_(std::move(on_finished)) {
+    : node_(node), schedule_(node, last_end_time), on_finished_(std::move(on_finished)) {
   tasks_.spawn(apply_damage_reports());
   std::vector<std::optional<Cursor>> cursors(node_.disks.get_disk_count());
   for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index) cursors[index] = load_cursor(index);
@@ -114,6 +113,7 @@ Task<> Scrubber::scrub_disk(std::uint8_t disk_index, Cursor cursor) {
   const LogAddress end = node_.disks.get_shards(disk_index).get_log_end();
   (co_await node_.write_records({})).IgnoreError();  // Scans then see all entries up to there.
   TimePoint save_time = node_.runtime.now() + kSaveInterval;
+  bool is_complete = false;
   while (!node_.disks.is_failed(disk_index)) {
     co_await sleep_for(node_.runtime, kPageInterval);
     Cursor next = cursor;
@@ -124,14 +124,16 @@ Task<> Scrubber::scrub_disk(std::uint8_t disk_index, Cursor cursor) {
       continue;
     }
     const std::optional<std::vector<CatalogEntry>>& entries = *page;
+    is_complete = !entries;
     if (!entries) break;
     for (const CatalogEntry& entry : *entries) {
-      const IoTags tags{.io_class = IoClass::kScrub, .modeled_size = entry.modeled_size, .timeout = kIoTimeout};
-      const auto start_read = [&](const auto& callback) {
-        node_.disks.read_shard(disk_index, entry.id, tags, /*verify_data=*/true, callback);
-      };
+      const auto start_read = [&](const auto& callback) { node_.disks.scrub_shard(disk_index, entry, callback); };
       while (should_repeat_read((co_await await_callback<Result<ShardView>>(node_.runtime, start_read)).status()))
         co_await sleep_for(node_.runtime, kBusyDelay);
+      if (node_.disks.is_failed(disk_index)) {
+        next = cursor;
+        break;
+      }
       if (!next.next_address) {
         cursor.last_value = entry.id;
       } else if (entry.address && entry.address < next.next_address) {
@@ -144,8 +146,9 @@ Task<> Scrubber::scrub_disk(std::uint8_t disk_index, Cursor cursor) {
     cursor = std::move(next);
   }
   save_cursor(disk_index, cursor);
+  if (!is_complete) skipped_disks_.push_back(disk_index);
   if (--running_disk_count_ > 0) co_return;
-  schedule_.record_pass_end();
+  schedule_.record_pass_end(std::exchange(skipped_disks_, {}));
   on_finished_();
   WriteBatch batch;
   for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index)

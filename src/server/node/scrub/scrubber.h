@@ -6,7 +6,7 @@
 
 namespace tierq {
 
-// Reads every shard in the scrub class, one at a time per disk and in the order of its log. The read path marks an
+// Reads every shard from its device, one at a time per disk and in the order of its log. The read path marks an
 // unreadable shard as suspect, which starts its repair. It stores its progress, so that a node that restarts often
 // still reaches its last shards.
 class Scrubber {
@@ -42,6 +42,7 @@ class Scrubber {
   ScrubSchedule schedule_;
   std::function<void()> on_finished_;
   std::size_t running_disk_count_ = 0;
+  std::vector<std::uint8_t> skipped_disks_;  // They had failed before the running pass reached their last shards.
   bool is_repeat_requested_ = false;
   TaskScope tasks_;
 };

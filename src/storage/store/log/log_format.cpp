@@ -63,6 +63,12 @@ Result<Bytes> load_checksummed_file(Volume& volume, const std::string& name) {
   return content;
 }
 
+Result<Bytes> read_entry_bytes(Volume& volume, LogAddress address, decltype(&VolumeFile::read) read) {
+  const auto file = volume.open_file(make_segment_name(address.segment));
+  if (!file.ok()) return absl::IsNotFound(file.status()) ? absl::DataLossError(file.status().message()) : file.status();
+  return (**file.*read)(address.offset, address.size);
+}
+
 // Reads a file in large pieces.
 class SequentialReader {
  public:
@@ -224,11 +230,16 @@ Result<ShardView> parse_log_entry(std::uint64_t volume_id, LogAddress address, c
 
 Result<ShardView> read_log_entry(Volume& volume, std::uint64_t volume_id, LogAddress address, const ShardId& id,
                                  bool verify_data) {
-  const auto file = volume.open_file(make_segment_name(address.segment));
-  if (!file.ok()) return absl::IsNotFound(file.status()) ? absl::DataLossError(file.status().message()) : file.status();
-  Result<Bytes> content = (*file)->read(address.offset, address.size);
+  Result<Bytes> content = read_entry_bytes(volume, address, &VolumeFile::read);
   if (!content.ok()) return content.status();
   return parse_log_entry(volume_id, address, id, SharedView::take_bytes(std::move(*content)), verify_data);
+}
+
+Result<ShardView> read_uncached_log_entry(Volume& volume, std::uint64_t volume_id, LogAddress address,
+                                          const ShardId& id) {
+  Result<Bytes> content = read_entry_bytes(volume, address, &VolumeFile::read_uncached);
+  if (!content.ok()) return content.status();
+  return parse_log_entry(volume_id, address, id, SharedView::take_bytes(std::move(*content)), /*verify_data=*/true);
 }
 
 Result<SegmentScan> scan_segment(VolumeFile& file, std::uint64_t volume_id, std::uint32_t segment,

@@ -101,6 +101,10 @@ Result<ShardView> parse_log_entry(std::uint64_t volume_id, LogAddress address, c
 Result<ShardView> read_log_entry(Volume& volume, std::uint64_t volume_id, LogAddress address, const ShardId& id,
                                  bool verify_data);
 
+// The same with `verify_data`, and never from the page cache.
+Result<ShardView> read_uncached_log_entry(Volume& volume, std::uint64_t volume_id, LogAddress address,
+                                          const ShardId& id);
+
 // Reads and verifies all of a segment from `offset` on.
 Result<SegmentScan> scan_segment(VolumeFile& file, std::uint64_t volume_id, std::uint32_t segment,
                                  std::uint32_t offset);

@@ -48,7 +48,11 @@ Result<std::vector<ListedEntry>> find_missing_entries(Volume& volume, std::uint6
   bool has_intact_entry = false;
   for (ListedEntry& entry : std::views::reverse(entries)) {
     if (has_intact_entry && !entry.address.is_packed() && is_allocated(*ranges, entry.address)) continue;
-    if (read_log_entry(volume, volume_id, entry.address, entry.id, /*verify_data=*/true).ok()) {
+    // Packed entries share blocks, which the page cache then reads only once.
+    const bool is_intact = has_intact_entry
+                               ? read_log_entry(volume, volume_id, entry.address, entry.id, /*verify_data=*/true).ok()
+                               : read_uncached_log_entry(volume, volume_id, entry.address, entry.id).ok();
+    if (is_intact) {
       has_intact_entry = true;
     } else {
       missing.push_back(std::move(entry));
@@ -190,7 +194,7 @@ class LogRecovery {
     }
     if (entries.empty()) co_return absl::NotFoundError("the segment has no entry");
     auto read_entry = [volume_id = state_.binding.volume_id, entry = entries.back()](Volume& volume) {
-      return read_log_entry(volume, volume_id, entry.address, entry.id, /*verify_data=*/true).status();
+      return read_uncached_log_entry(volume, volume_id, entry.address, entry.id).status();
     };
     co_return co_await await_job(runtime_, volume_, std::move(read_entry));
   }
