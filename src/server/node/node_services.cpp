@@ -145,7 +145,6 @@ void NodeServices::run_maintenance() {
 
 void NodeServices::fill_report(NodeReport& report) {
   report.disks.resize(disks_.get_disk_count());  // An added disk has its store id before that is durable.
-  report.disks.front().info.replacement_tag = volume_changer_.get_replacement_tag();
   report.map_epoch = state_.maps.get_map().epoch;
   report.is_ready_for_split = split_preparer_.is_ready();
   report.write_count = storage_.get_durable_write_count();

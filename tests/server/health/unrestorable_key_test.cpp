@@ -110,6 +110,22 @@ class LostObjectTest : public HealthFixture {
   std::map<NodeId, std::vector<campaign::LoggedShard>> damaged_shards_;
 };
 
+// The lost stripes sort first, and are more than a member lists at a time.
+TEST_F(LostObjectTest, SmallObjectsAreRestoredBeforeTheLostStripesAreExamined) {
+  start_with_small_objects();
+  write_objects(0, Membership::kMaxMissingCount + 100, kStripeLayout);
+  for (NodeId node = 0; node < 4; ++node) kill_node(node);
+  std::vector<std::uint32_t> surviving_keys;
+  for (std::uint32_t key = 0; key < kKeyCount; ++key) {
+    if (!find_shards(key).empty()) surviving_keys.push_back(key);
+  }
+  cluster_->get_simulator().get_network().set_config({.latency = 2ms});
+  for (NodeId node = 0; node < 4; ++node) restart_node(node, RestartDisk::kEmpty);
+  const auto is_restored = [&](std::uint32_t key) { return find_shards(key).size() == kSmallObjectCopyCount; };
+  run_for(5s);
+  EXPECT_EQ(std::ranges::count_if(surviving_keys, is_restored), std::ssize(surviving_keys));
+}
+
 TEST_F(LostObjectTest, ManyLostObjectsStopNeitherTheRepairOfOtherKeysNorADrain) {
   start_with_lost_objects(Membership::kMaxMissingCount + 100);
   replace_disks(5);

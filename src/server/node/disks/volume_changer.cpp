@@ -62,7 +62,6 @@ VolumeChanger::VolumeChanger(NodeState node, NodeMetadata& metadata, rpc::Server
     : node_(node),
       metadata_(metadata),
       handlers_(std::move(handlers)),
-      replacement_tag_(load_replacement_tag(node.storage)),
       restart_timer_(node.runtime.get_timers(), [this] { handlers_.request_restart(); }) {
   server.register_handler<control::ListVolumes>(
       [this](const auto& /*request*/, const auto& responder) { responder.send_reply({list_volumes()}); });
@@ -219,13 +218,19 @@ Task<Status> VolumeChanger::install_volume(std::uint8_t disk_index, DiskLocation
   }
   catalog.stage_binding(batch, log.binding);
   stage_node_metadata(batch, metadata_);
+  const std::uint32_t previous_tag = load_replacement_tag(node_.storage);
   if (Status status = co_await commit_volume(disk_index, std::move(location), std::move(batch)); !status.ok())
     co_return status;
-  replacement_tag_ = load_replacement_tag(node_.storage);
-  node_.disks.open_disk(disk_index, log);
   node_.runtime.get_logger().info("disk {} has the new volume {}", disk_index,
                                   node_.storage.get_volume(disk_index).get_name());
-  handlers_.on_disk_changed();
+  if (load_replacement_tag(node_.storage) != previous_tag) {
+    // The disk keeps its store id and its slots, so only a new boot epoch tells the writers that their shards are gone.
+    // The node has no other disk that a restart could interrupt.
+    restart_timer_.start_at(node_.runtime.now() + kRestartDelay);
+  } else {
+    node_.disks.open_disk(disk_index, log);
+    handlers_.on_disk_changed();
+  }
   co_return absl::OkStatus();
 }
 

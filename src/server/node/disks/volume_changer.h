@@ -19,8 +19,6 @@ class VolumeChanger {
 
   VolumeChanger(NodeState node, NodeMetadata& metadata, rpc::Server& server, Handlers handlers);
 
-  [[nodiscard]] std::uint32_t get_replacement_tag() const { return replacement_tag_; }
-
  private:
   Task<> serve_change(control::ChangeVolume request, rpc::Responder<control::ChangeVolume> responder);
   Task<Status> change_volume(control::ChangeVolume request);
@@ -43,7 +41,6 @@ class VolumeChanger {
   NodeState node_;
   NodeMetadata& metadata_;
   Handlers handlers_;
-  std::uint32_t replacement_tag_;
   bool is_changing_ = false;
   std::deque<std::pair<std::uint64_t, Status>> results_;  // Of the last changes, with their request ids.
   Timer restart_timer_;

@@ -66,15 +66,16 @@ MembershipTable::MembershipTable(NodeId self, MapClient& maps, RecordStore& reco
       by_disk_(kMaxDiskCount) {}
 
 void MembershipTable::update_memberships(const MapChanges& changes, const std::vector<std::uint64_t>& store_ids) {
+  store_ids_ = store_ids;
   if (changes.is_replaced || !changes.nodes.empty()) node_change_epoch_ = maps_.get_map().epoch;
   const bool has_split = by_group_.size() != maps_.get_map().groups.size();
   const std::vector<Bytes> missing_keys = has_split ? split_memberships() : std::vector<Bytes>();
   const bool affects_all_groups = has_split || changes.is_replaced || std::ranges::count(changes.nodes, self_) > 0;
   if (affects_all_groups) {
-    for (GroupId group = 0; group < by_group_.size(); ++group) update_membership(group, store_ids);
+    for (GroupId group = 0; group < by_group_.size(); ++group) update_membership(group);
     for (const Bytes& key : missing_keys) check_key(key);
   } else {
-    for (const GroupId group : changes.groups) update_membership(group, store_ids);
+    for (const GroupId group : changes.groups) update_membership(group);
     if (changes.nodes.empty()) return;
   }
   const std::vector<bool> is_suspect = find_suspect_nodes(changes);
@@ -103,15 +104,17 @@ std::vector<bool> MembershipTable::find_suspect_nodes(const MapChanges& changes)
   return is_suspect;
 }
 
-void MembershipTable::update_membership(GroupId group_id, const std::vector<std::uint64_t>& store_ids) {
+bool MembershipTable::is_disk_ready(std::uint8_t disk_index) const {
   const ClusterMap& map = maps_.get_map();
-  const Group& group = map.groups[group_id];
-  const auto is_disk_ready = [&](DiskId disk) {
-    return disk.index < disks_.get_disk_count() && !disks_.is_failed(disk.index) && map.has_disk(disk) &&
-           map.nodes[self_].disks[disk.index].store_id == store_ids[disk.index];
-  };
+  return disk_index < std::min<std::size_t>(disks_.get_disk_count(), store_ids_.size()) &&
+         !disks_.is_failed(disk_index) && map.has_disk({self_, disk_index}) &&
+         map.nodes[self_].disks[disk_index].store_id == store_ids_[disk_index];
+}
+
+void MembershipTable::update_membership(GroupId group_id) {
+  const Group& group = maps_.get_map().groups[group_id];
   const std::size_t slot = group.find_slot(self_).value_or(kGroupSize);
-  const bool is_member = slot < kGroupSize && is_disk_ready(group.disks[slot]);
+  const bool is_member = slot < kGroupSize && is_disk_ready(group.disks[slot].index);
 
   if (Membership* existing = by_group_[group_id]) {
     if (is_member && existing->membership_interval.join_epoch == group.join_epochs[slot]) {
@@ -391,8 +394,16 @@ void MembershipTable::check_record(Membership& membership, const Bytes& key, con
   }
   std::uint64_t byte_count = 0;
   for (const std::uint32_t stripe : stripes) byte_count += record.layout.get_modeled_shard_size(stripe);
-  const bool is_new = record.version.epoch >= membership.membership_interval.join_epoch &&
-                      maps_.get_map().groups[membership.membership_interval.group].has_backfill(membership.slot);
+  const bool has_backfill = maps_.get_map().groups[membership.membership_interval.group].has_backfill(membership.slot);
+  const bool is_new = has_backfill && record.version.epoch >= membership.membership_interval.join_epoch;
+  // The old stripes of such a group are probably lost, whereas a small object may have one copy left.
+  if (has_backfill && !is_new && !was_listed && !record.layout.is_small() && !membership.relisting_time &&
+      membership.lost_slot_count > kGroupSize - kDataShardCount) {
+    add_postponed_bytes(membership, byte_count, {.max_missing_count = kGroupSize, .may_have_copies = true});
+    membership.postponed->has_unexamined_stripes = true;  // NOLINT(bugprone-unchecked-optional-access): just set.
+    add_repair_group(membership.membership_interval.group);
+    return;
+  }
   if (is_new && membership.new_keys.size() < Membership::kMaxMissingCount) {
     membership.new_keys.insert(key);
   } else if (is_new) {
@@ -418,17 +429,22 @@ void MembershipTable::postpone_key(Membership& membership, const Bytes& key, Ver
   } else if (membership.lost_versions.size() < Membership::kMaxMissingCount) {
     membership.lost_versions[key] = version;
   }
+  const std::uint64_t byte_count = membership.missing.extract(key).mapped();
+  membership.missing_bytes -= byte_count;
+  if (membership.new_keys.erase(key) > 0) membership.has_other_new_keys = true;
+  add_postponed_bytes(membership, byte_count, shortage);
+  if (membership.needs_refill()) handlers_.on_inventory_needed();
+}
+
+void MembershipTable::add_postponed_bytes(Membership& membership, std::uint64_t byte_count,
+                                          const Shortage& shortage) const {
   if (!membership.postponed) {
     const TimePoint now = maps_.get_client().get_runtime().now();
     membership.postponed = {.shortage = shortage, .start_time = membership.relisting_time.value_or(now)};
   }
   membership.postponed->shortage.add_shortage(shortage);
-  const std::uint64_t byte_count = membership.missing.extract(key).mapped();
-  membership.missing_bytes -= byte_count;
-  if (membership.new_keys.erase(key) > 0) membership.has_other_new_keys = true;
   membership.postponed->byte_count += byte_count;
   membership.is_inventory_complete = false;
-  if (membership.needs_refill()) handlers_.on_inventory_needed();
 }
 
 std::vector<std::uint32_t> MembershipTable::find_missing_stripes(const Membership& membership, const Bytes& key,

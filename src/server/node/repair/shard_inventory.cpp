@@ -84,7 +84,9 @@ void ShardInventory::check_postponed_keys(Membership& membership) {
   PostponedKeys& keys = *membership.postponed;
   const TimePoint now = node_.runtime.now();
   const Epoch change_epoch = node_.memberships.get_change_epoch(membership);
-  if (keys.shortage.epoch < change_epoch ||
+  const bool is_repair_failing = membership.has_repair_failed || membership.repair_retry_time > now;
+  if (keys.has_unexamined_stripes && !membership.missing.empty() && !is_repair_failing) return;
+  if (keys.has_unexamined_stripes || keys.shortage.epoch < change_epoch ||
       (keys.shortage.is_disk_full && !node_.disks.is_full(membership.disk_index)) || now >= keys.retry_time) {
     membership.relisting_time = now;
     membership.examination_duration = {};

@@ -14,7 +14,8 @@ ShardService::ShardService(NodeState node, Collector& collector, rpc::Server& se
   server.register_handler<ProbeDisks>([this](ProbeDisks /*request*/, auto responder) {
     ProbeDisks::Reply reply{.map_epoch = node_.maps.get_map().epoch};
     for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index) {
-      if (node_.disks.is_failed(index)) reply.failed_disks.push_back(index);
+      // A writer detects a replacement by the store id in the map.
+      if (!node_.memberships.is_disk_ready(index)) reply.failed_disks.push_back(index);
     }
     responder.send_reply(reply);
   });

@@ -114,6 +114,50 @@ TEST_F(VolumeChangerTest, RefusesEveryVolumeButADeclaredEmptyOne) {
   expect_refused(own_volume, "it has the shards of an earlier disk");
 }
 
+// The parameter is the number of disks of each node.
+class ReplacedHolderTest : public VolumeChangerTest, public testing::WithParamInterface<std::uint8_t> {};
+INSTANTIATE_TEST_SUITE_P(, ReplacedHolderTest, testing::Values(1, 2));
+
+TEST_P(ReplacedHolderTest, AWriteFailsIfTheDisksOfFourShardsWereReplaced) {
+  config_.node_count = kGroupSize;
+  config_.node.disk_count = GetParam();
+  config_.controller.groups_per_disk = 1;
+  start_cluster();
+  for (std::uint32_t key = 0; key < kKeyCount; ++key) expect_ok(client_->delete_key(key));
+  const std::unique_ptr<ObjectWriter> writer = write_without_commit(0);
+  const ClusterMap map = fetch_map();
+  const Bytes stored_key = make_tenant_key(tenant_, campaign::RegisterClient::get_key_name(0));
+  const Group& group = map.groups[KeyLocation(stored_key, map.groups.size()).get_group()];
+  const std::span disks = std::span(group.disks).first(4);
+  for (const DiskId disk : disks) {
+    expect_ok(call_node(disk.node, InjectFault{.kind = FaultKind::kFailDisk, .disk_index = disk.index}).status());
+    expect_ok(run_task(cluster_->get_admin().change_disk(disk, kDetach)));
+    get_directory(disk.index, disk.node) = make_new_volume();
+  }
+  for (const DiskId disk : disks) expect_ok(run_task(cluster_->get_admin().change_disk(disk, kReplace)));
+  run_for(3s);
+  expect_ok(cluster_->wait_until_serving());
+  EXPECT_FALSE(run_task(writer->commit({}, get_deadline())).ok());
+}
+
+// Nothing else tells a writer that its shard is gone.
+TEST_F(VolumeChangerTest, AReplacedDiskIsReportedAsFailedUntilTheMapHasItsStoreId) {
+  start_cluster();
+  const auto set_controllers_paused = [&](bool is_paused) {
+    for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index) {
+      SimProcess& process = cluster_->get_controller_process(index);
+      is_paused ? cluster_->pause_process(process) : cluster_->resume_process(process);
+    }
+  };
+  set_controllers_paused(true);
+  expect_ok(call_node(0, InjectFault{.kind = FaultKind::kReplaceDisk, .disk_index = 1}).status());
+  run_for(1s);
+  EXPECT_THAT(call_node(0, ProbeDisks{}).value().failed_disks, testing::ElementsAre(1));
+  set_controllers_paused(false);
+  run_for(5s);
+  EXPECT_THAT(call_node(0, ProbeDisks{}).value().failed_disks, testing::IsEmpty());
+}
+
 TEST_F(VolumeChangerTest, ADiskInUseIsNeitherDetachedNorReplaced) {
   start_cluster();
   EXPECT_THAT(get_refusal(kDetach), HasSubstr("disk 0 of node 0 is in use"));
@@ -221,7 +265,8 @@ TEST_P(VolumeCrashTest, TheChangeNeedsNoRestart) {
   const Epoch boot_epoch = get_boot_epoch();
   expect_ok(change_disk(action, GetParam().second));
   expect_in_use(GetParam().second);
-  EXPECT_EQ(get_boot_epoch(), boot_epoch);
+  // Only the replacement of a node's last working disk makes it register again, which interrupts no disk.
+  EXPECT_EQ(get_boot_epoch() > boot_epoch, action == kReplace && GetParam().first == 1);
   restart_node(0);
   expect_in_use(GetParam().second);
 }
