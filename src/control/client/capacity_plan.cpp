@@ -4,6 +4,7 @@
 
 #include "control/client/sample_messages.h"
 #include "control/placement/quorums.h"
+#include "control/placement/shard_targets.h"
 #include "control/placement/slot_planner.h"
 #include "runtime/signal.h"
 
@@ -87,8 +88,11 @@ std::vector<std::string> list_shed_classes(const ClusterStatus& status, double c
   return {kSheddingOrder.begin(), kSheddingOrder.end() - std::ranges::count(shedding.fitting_fractions, 1.0)};
 }
 
-void count_blocked_groups(const ClusterMap& map, CapacityPlan& plan) {
-  const bool lacks_nodes = std::cmp_less(std::ranges::count_if(map.nodes, &NodeInfo::up), kMinWriteNodeCount);
+void count_blocked_groups(const ClusterMap& map, const MemberReports& reports, std::size_t added_node_count,
+                          CapacityPlan& plan) {
+  const bool lacks_nodes =
+      count_target_nodes(map, [&](DiskId disk) { return !reports.is_full(disk); }) + added_node_count <
+      kMinWriteNodeCount;
   // Temporary members need a read quorum to catch up from.
   const std::size_t max_absent_count = map.has_format4() ? kGroupSize - kReadQuorum : kMaxAbsentMemberCount;
   for (const Group& group : map.groups) {
@@ -174,7 +178,7 @@ CapacityPlan plan_loss(const ClusterSnapshot& cluster, const std::set<NodeId>& l
     map.nodes.at(node).out = true;
   }
   CapacityPlan plan;
-  count_blocked_groups(map, plan);
+  count_blocked_groups(map, reports, /*added_node_count=*/0, plan);
   const DiskRates speeds = list_disk_speeds(map, reports);
   for (const std::vector<double>& node_speeds : speeds)
     plan.capacity += std::reduce(node_speeds.begin(), node_speeds.end()) / to_seconds(map.disk_profile.get_unit_cost());
@@ -212,7 +216,7 @@ CapacityPlan plan_addition(const ClusterSnapshot& cluster, std::size_t node_coun
       .moved_bytes = static_cast<std::uint64_t>(moved_fraction * static_cast<double>(usage.shard_bytes)),
       .free_bytes = std::llround(free_bytes + (growth * (free_bytes + static_cast<double>(usage.shard_bytes))))};
   plan.shedding = list_shed_classes(status, plan.capacity);
-  count_blocked_groups(cluster.map, plan);
+  count_blocked_groups(cluster.map, AssumedReports(cluster), node_count, plan);
 
   const SlotCost& cost = cluster.slot_cost;
   const double io_seconds = moved_fraction * static_cast<double>(cluster.map.groups.size() * kGroupSize) *

@@ -12,44 +12,98 @@ namespace {
 
 constexpr std::array kDomainLevels = {DomainLevel::kRack, DomainLevel::kZone};
 
-// A node with an empty label is in no domain of that level.
-std::string_view get_label(const NodeInfo& node, DomainLevel level) {
-  return level == DomainLevel::kRack ? node.rack : node.zone;
+std::string_view find_label(const ClusterMap& map, NodeId node, DomainLevel level) {
+  return node < map.nodes.size() ? get_domain_label(map.nodes[node], level) : std::string_view();
+}
+
+// Passes one member of each domain that has more than `kMaxDomainMemberCount`, and the number above that.
+void visit_excess_members(const ClusterMap& map, const std::array<DiskId, kGroupSize>& members,
+                          absl::FunctionRef<void(DomainLevel, NodeId, std::size_t)> visit) {
+  for (const DomainLevel level : kDomainLevels) {
+    std::array<std::string_view, kGroupSize> labels;
+    std::ranges::transform(members, labels.begin(), [&](DiskId disk) { return find_label(map, disk.node, level); });
+    for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+      if (labels[slot].empty() || std::ranges::find(labels, labels[slot]) != &labels[slot]) continue;
+      const auto count = static_cast<std::size_t>(std::ranges::count(labels, labels[slot]));
+      if (count > kMaxDomainMemberCount) visit(level, members[slot].node, count - kMaxDomainMemberCount);
+    }
+  }
+}
+
+bool is_level_enforced(const NodeInfo& node, DomainLevel level) {
+  return level == DomainLevel::kRack || node.is_zone_protected;
 }
 
 }  // namespace
 
-void DomainSpread::visit_domains(DomainLevel level, bool skips_unprotected_zones,
-                                 absl::FunctionRef<void(std::string_view, std::size_t)> visit) const {
-  const auto get_node_label = [&](const Shard& shard) {
-    return shard.node < map_->nodes.size() ? get_label(map_->nodes[shard.node], level) : std::string_view();
+std::string_view get_domain_label(const NodeInfo& node, DomainLevel level) {
+  return level == DomainLevel::kRack ? node.rack : node.zone;
+}
+
+// A draining node counts until its slot has moved, because its shards protect the group until then.
+void DomainSpread::exempt_unprotectable_domains(const Group& group) {
+  const std::vector<NodeInfo>& nodes = map_->nodes;
+  const auto is_counted = [&](const NodeInfo& node) {
+    const auto is_source = [&](const Backfill& backfill) { return &nodes[backfill.source.node] == &node; };
+    return node.cell == nodes[group.disks.front().node].cell &&
+           (is_node_eligible(node) || (node.up && std::ranges::any_of(group.backfills, is_source)));
   };
-  absl::InlinedVector<std::string_view, 2 * kGroupSize> visited_labels;
+  visit_excess_members(*map_, group.disks, [&](DomainLevel level, NodeId node, std::size_t /*excess_count*/) {
+    if (!is_level_enforced(nodes[node], level) || !can_protect_domains(*map_, level, is_counted))
+      exempt_domains_.emplace_back(level, node);
+  });
+}
+
+absl::InlinedVector<std::string_view, 2 * kGroupSize> DomainSpread::list_labels(DomainLevel level) const {
+  absl::InlinedVector<std::string_view, 2 * kGroupSize> labels;
   for (const Shard& shard : shards_) {
-    const std::string_view label = get_node_label(shard);
-    if (label.empty() || std::ranges::count(visited_labels, label) > 0 ||
-        (skips_unprotected_zones && level == DomainLevel::kZone && !map_->nodes[shard.node].is_zone_protected))
-      continue;
-    visited_labels.push_back(label);
-    std::bitset<kGroupSize> outside;
-    for (const Shard& other : shards_) {
-      if (get_node_label(other) != label) outside.set(other.index);
+    for (const NodeId node : shard.nodes) {
+      const std::string_view label = find_label(*map_, node, level);
+      if (!label.empty() && std::ranges::count(labels, label) == 0) labels.push_back(label);
+      if (shard.nodes[0] == shard.nodes[1]) break;
     }
-    visit(label, outside.count());
   }
+  return labels;
+}
+
+std::size_t DomainSpread::count_distinct_shards() const {
+  std::bitset<kGroupSize> stored;
+  for (const Shard& shard : shards_) stored.set(shard.index);
+  return stored.count();
+}
+
+std::size_t DomainSpread::count_outside_shards(DomainLevel level, std::string_view label) const {
+  std::bitset<kGroupSize> outside;
+  for (const auto& [index, nodes] : shards_) {
+    if (find_label(*map_, nodes[0], level) != label &&
+        (nodes[0] == nodes[1] || find_label(*map_, nodes[1], level) != label))
+      outside.set(index);
+  }
+  return outside.count();
+}
+
+std::size_t DomainSpread::get_domain_deficit(DomainLevel level, std::string_view label) const {
+  for (const auto& [exempt_level, node] : exempt_domains_) {
+    if (exempt_level == level && find_label(*map_, node, level) == label) return 0;
+  }
+  const std::size_t unplaced_count = shard_count_ - std::min(shard_count_, count_distinct_shards() + 1);
+  return required_count_ - std::min(required_count_, count_outside_shards(level, label) + unplaced_count);
 }
 
 std::size_t DomainSpread::get_deficit() const {
-  std::bitset<kGroupSize> stored;
-  for (const Shard& shard : shards_) stored.set(shard.index);
-  const std::size_t unplaced_count = shard_count_ - std::min(shard_count_, stored.count() + 1);
   std::size_t deficit = 0;
   for (const DomainLevel level : kDomainLevels) {
-    visit_domains(level, /*skips_unprotected_zones=*/true, [&](std::string_view /*label*/, std::size_t outside_count) {
-      deficit += required_count_ - std::min(required_count_, outside_count + unplaced_count);
-    });
+    for (const std::string_view label : list_labels(level)) deficit += get_domain_deficit(level, label);
   }
   return deficit;
+}
+
+bool DomainSpread::has_higher_domain_deficit(const DomainSpread& other) const {
+  return std::ranges::any_of(kDomainLevels, [&](DomainLevel level) {
+    return std::ranges::any_of(list_labels(level), [&](std::string_view label) {
+      return get_domain_deficit(level, label) > other.get_domain_deficit(level, label);
+    });
+  });
 }
 
 std::size_t DomainSpread::get_deficit_with(std::size_t shard_index, NodeId node) const {
@@ -60,16 +114,18 @@ std::size_t DomainSpread::get_deficit_with(std::size_t shard_index, NodeId node)
 
 std::vector<std::string_view> DomainSpread::list_unprotected_domains(DomainLevel level) const {
   std::vector<std::string_view> labels;
-  visit_domains(level, /*skips_unprotected_zones=*/false, [&](std::string_view label, std::size_t outside_count) {
-    if (outside_count < required_count_) labels.push_back(label);
-  });
+  for (const std::string_view label : list_labels(level)) {
+    if (count_outside_shards(level, label) < required_count_) labels.push_back(label);
+  }
   return labels;
 }
 
 std::size_t get_member_deficit(const ClusterMap& map, const std::array<DiskId, kGroupSize>& members) {
-  DomainSpread spread(map);
-  for (std::size_t slot = 0; slot < kGroupSize; ++slot) spread.add_shard(slot, members[slot].node);
-  return spread.get_deficit();
+  std::size_t deficit = 0;
+  visit_excess_members(map, members, [&](DomainLevel level, NodeId node, std::size_t excess_count) {
+    if (is_level_enforced(map.nodes[node], level)) deficit += excess_count;
+  });
+  return deficit;
 }
 
 bool can_protect_domains(const ClusterMap& map, DomainLevel level,
@@ -77,19 +133,10 @@ bool can_protect_domains(const ClusterMap& map, DomainLevel level,
   std::map<std::string_view, std::size_t> node_counts;
   std::size_t member_count = 0;
   for (auto node = map.nodes.begin(); node != map.nodes.end() && member_count < kGroupSize; ++node) {
-    const std::string_view label = get_label(*node, level);
+    const std::string_view label = get_domain_label(*node, level);
     if (is_counted(*node) && (label.empty() || ++node_counts[label] <= kMaxDomainMemberCount)) ++member_count;
   }
   return member_count == kGroupSize;
-}
-
-bool is_group_protectable(const ClusterMap& map, const Group& group) {
-  const std::uint16_t cell = map.nodes[group.disks.front().node].cell;
-  const auto is_counted = [&](const NodeInfo& node) { return node.cell == cell && is_node_eligible(node); };
-  const auto is_zone_protected = [&](DiskId disk) { return map.nodes[disk.node].is_zone_protected; };
-  return get_member_deficit(map, group.disks) == 0 || (can_protect_domains(map, DomainLevel::kRack, is_counted) &&
-                                                       (std::ranges::none_of(group.disks, is_zone_protected) ||
-                                                        can_protect_domains(map, DomainLevel::kZone, is_counted)));
 }
 
 bool is_spreading_move(const ClusterMap& map, const Group& group, std::size_t slot) {

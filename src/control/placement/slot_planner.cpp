@@ -6,6 +6,7 @@
 
 #include "control/placement/failure_domains.h"
 #include "control/placement/salvage.h"
+#include "control/placement/shard_targets.h"
 
 namespace tierq {
 namespace {
@@ -139,9 +140,9 @@ void SlotPlanner::compute_loads() {
       load.tie_break = random_.draw_fraction() * kTieBreakRange;
       const bool is_draining = map_.is_disk_draining(disk);
       load.excess += load.tie_break - (is_draining ? 0 : targets[node] * topology_.get_disk_weight(disk));
-      load.accepts_lost_slots = map_.is_disk_up(disk) && !reports_.is_full(disk);
+      load.accepts_lost_slots = is_shard_target(map_, disk, [this](DiskId other) { return !reports_.is_full(other); });
       load.background_speed = reports_.get_background_speed(disk);
-      load.accepts_slots = is_eligible && !is_draining && map_.is_disk_up(disk) && !reports_.is_full(disk);
+      load.accepts_slots = is_eligible && !is_draining && load.accepts_lost_slots;
     }
   }
   update_candidates();

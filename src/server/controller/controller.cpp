@@ -417,8 +417,8 @@ class ControllerProcess final : public Controller {
     register_leader_handler<control::CheckStop>(
         rpc::Access::kAdmin, [this](const auto& request, const auto& responder) {
           get_leader().get_confirmer().add_request([this, request, responder](std::uint32_t silent_node_count) {
-            Result<StopVerdict> verdict =
-                check_stop(get_map(), get_leader().get_maps().get_reports(), state_.get_maintenance(), request.nodes);
+            Result<StopVerdict> verdict = check_stop(get_map(), get_leader().get_maps().get_reports(),
+                                                     *terms_.find_prober(), state_.get_maintenance(), request.nodes);
             if (verdict.ok() && verdict->obstacle.empty() && silent_node_count > 0)
               verdict = make_silent_nodes_error(silent_node_count);
             responder.send_result(verdict);

@@ -27,10 +27,12 @@ Status check_majority_remains(const ClusterMap& map, const control::ChangeNode& 
 
 }  // namespace
 
-Leader::Leader(const ControllerConfig& config, rpc::Client& client, const ControlState& state, Duration leaderless_time)
+Leader::Leader(const ControllerConfig& config, rpc::Client& client, const ControlState& state, const NodeProber& prober,
+               Duration leaderless_time)
     : config_(config),
       runtime_(client.get_runtime()),
       state_(state),
+      prober_(prober),
       maps_(config, runtime_, state, leaderless_time),
       health_(state, maps_, config.repair_deadline, runtime_.now()),
       activity_(state, maps_, health_, runtime_) {}
@@ -140,7 +142,8 @@ Result<StateChange> Leader::plan_change(const control::SetMaintenance& request) 
   const MaintenanceTable& table = state_.get_maintenance();
   if (Status status = check_node_exists(state_.get_map(), request.node); !status.ok()) return status;
   if (request.max_downtime) {
-    const Result<StopVerdict> verdict = check_stop(maps_.get_map(), maps_.get_reports(), table, {request.node});
+    const Result<StopVerdict> verdict =
+        check_stop(maps_.get_map(), maps_.get_reports(), prober_, table, {request.node});
     if (!verdict.ok()) return verdict.status();
     if (!verdict->obstacle.empty())
       return absl::FailedPreconditionError(fmt::format("node {} must not stop: {}", request.node, verdict->obstacle));

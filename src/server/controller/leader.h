@@ -14,6 +14,7 @@
 #include "server/controller/health/status_confirmer.h"
 #include "server/controller/lease_grantor.h"
 #include "server/controller/membership/map_manager.h"
+#include "server/controller/membership/node_prober.h"
 
 namespace tierq {
 
@@ -27,7 +28,8 @@ struct Proposal {
 // for the next, and destroys the leader if that fails.
 class Leader {
  public:
-  Leader(const ControllerConfig& config, rpc::Client& client, const ControlState& state, Duration leaderless_time);
+  Leader(const ControllerConfig& config, rpc::Client& client, const ControlState& state, const NodeProber& prober,
+         Duration leaderless_time);
 
   MapManager& get_maps() { return maps_; }
   HealthMonitor& get_health() { return health_; }
@@ -88,6 +90,7 @@ class Leader {
   const ControllerConfig& config_;
   Runtime& runtime_;
   const ControlState& state_;
+  const NodeProber& prober_;
   MapManager maps_;
   HealthMonitor health_;
   ActivityMonitor activity_;

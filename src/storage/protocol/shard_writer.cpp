@@ -1,5 +1,6 @@
 #include "storage/protocol/shard_writer.h"
 
+#include <absl/container/btree_set.h>
 #include <fmt/core.h>
 
 #include <bitset>
@@ -7,9 +8,11 @@
 #include <span>
 #include <tuple>
 
+#include "control/placement/shard_targets.h"
 #include "net/rpc/call.h"
 #include "storage/protocol/node_health.h"
 #include "storage/protocol/refusal_retry.h"
+#include "storage/protocol/space_refusal.h"
 #include "storage/protocol/stripe_spread.h"
 #include "storage/store/key_location.h"
 
@@ -24,10 +27,10 @@ constexpr Duration kOverdueSlack = 20ms;
 constexpr Duration kRestorationOverdueDelay = 500ms;
 
 // Bounds the I/O of one stripe when substitutes fail too. Writes that failed before the last backoff do not count, so
-// that a stripe can finish after an outage. Nor do refusals for lack of space, of which each node sends at most one.
+// that a stripe can finish after an outage. Nor do refusals for lack of space, of which each disk sends at most one.
 constexpr std::size_t kMaxWriteCount = 3 * kGroupSize;
 
-// A node that has no space is not tried as a substitute for this long.
+// A disk that has no space is not tried as a substitute for this long.
 constexpr Duration kRefusalLifetime = 1s;
 
 // A disk is late if its wait exceeds twice the median member's by this many I/O times.
@@ -46,6 +49,7 @@ class WriteRound {
         shards_(shards),
         context_(context),
         location_(stripe.key, maps.get_map().groups.size()),
+        empty_spread_(make_spread(maps.get_map(), location_, stripe.record.layout)),
         required_count_(shards.size() - 1),
         modeled_size_(stripe.record.layout.get_modeled_shard_size(stripe.stripe)),
         cost_(maps.get_map().disk_profile.get_io_cost(modeled_size_)),
@@ -64,7 +68,7 @@ class WriteRound {
     Backoff backoff(runtime_, context_.deadline);
     TimePoint check_time = start_time_ + get_health_check_interval(maps_);
     TimePoint overdue_time = durable_.any() ? start_time_ + kRestorationOverdueDelay : kNever;
-    while (durable_.count() < required_count_ || get_deficit(get_spread({State::kDurable})) > 0) {
+    while (durable_.count() < required_count_ || get_spread({State::kDurable}).get_deficit() > 0) {
       auto outcome = calls_.take_outcome();
       if (!outcome) {
         if (!start_replacements()) {
@@ -106,10 +110,12 @@ class WriteRound {
   struct Write {
     ShardLocation location;
     State state = State::kActive;
-    bool may_retry = false;  // The disk did not refuse the shard, so it may be sent again.
-    bool lacks_space = false;
+    bool may_retry = false;                     // The disk did not refuse the shard, so it may be sent again.
     bool is_refused = false;                    // As busy.
     std::optional<std::size_t> released_index;  // Of the substitute's write that this one releases once it is durable.
+
+    // The disk is full or has failed, which says nothing about the node's other disks.
+    [[nodiscard]] bool is_disk_error() const { return state == State::kFailed && !may_retry && !is_refused; }
   };
 
   // Half of the shards became durable at `half_time`.
@@ -145,14 +151,28 @@ class WriteRound {
 
   [[nodiscard]] bool is_late(DiskId disk) const { return get_wait(disk) > late_wait_; }
 
-  [[nodiscard]] bool is_full(NodeId node) const {
-    const auto refusal = refusals_.find(node);
+  [[nodiscard]] bool is_full(DiskId disk) const {
+    const auto refusal = refusals_.find({disk.node, disk.index});
     if (refusal == refusals_.end()) return false;
-    // A node's answer to this stripe outweighs its answers to others.
-    for (const Write& write : std::views::reverse(writes_)) {
-      if (write.location.disk.node == node) return write.lacks_space;
-    }
+    // A disk's answer to this stripe outweighs its answers to others.
+    if (full_disks_.contains(disk)) return true;
+    if (std::ranges::any_of(writes_, [&](const Write& write) { return write.location.disk == disk; })) return false;
     return runtime_.now() - refusal->second.time < kRefusalLifetime && modeled_size_ >= refusal->second.modeled_size;
+  }
+
+  // Whether `node` would have a target if its disks had space.
+  [[nodiscard]] bool is_node_full(NodeId node) const {
+    const auto disks = list_shard_targets(maps_.get_map(), node, [](DiskId /*disk*/) { return true; });
+    return !disks.empty() && std::ranges::all_of(disks, [this](DiskId disk) { return is_full(disk); });
+  }
+
+  void record_space_refusal(DiskId refused_disk, const Status& status) {
+    const auto is_affected = [&](DiskId disk) { return disk == refused_disk || is_full_node_refusal(status); };
+    for (const DiskId disk : list_shard_targets(maps_.get_map(), refused_disk.node, is_affected)) {
+      refusals_[{disk.node, disk.index}] = {runtime_.now(), modeled_size_};
+      full_disks_.insert(disk);
+    }
+    ++max_write_count_;
   }
 
   // Fails if full nodes leave too few others, even once those that are silent or down have returned.
@@ -162,7 +182,7 @@ class WriteRound {
     std::size_t other_count = 0;
     for (std::size_t node = 0; node < nodes.size(); ++node) {
       if (nodes[node].disks.empty() || nodes[node].is_removed() || nodes[node].out) continue;
-      ++(is_full(static_cast<NodeId>(node)) ? full_count : other_count);
+      ++(is_node_full(static_cast<NodeId>(node)) ? full_count : other_count);
     }
     if (full_count == 0 || other_count >= required_count_) return absl::OkStatus();
     return absl::OutOfRangeError(fmt::format("{} nodes have too little free space, which leaves {} of the {} required",
@@ -236,21 +256,12 @@ class WriteRound {
   }
 
   [[nodiscard]] DomainSpread get_spread(std::initializer_list<State> states) const {
-    DomainSpread spread = make_spread(maps_.get_map(), stripe_.record.layout);
+    DomainSpread spread = empty_spread_;
     for (const Write& write : writes_) {
       if (std::ranges::count(states, write.state) > 0)
         spread.add_shard(write.location.shard_index, write.location.disk.node);
     }
     return spread;
-  }
-
-  // The deficit that the stripe has to end if it can.
-  std::size_t get_deficit(const DomainSpread& spread) {
-    const std::size_t deficit = is_protectable_.value_or(true) ? spread.get_deficit() : 0;
-    if (deficit > 0 && !is_protectable_)
-      is_protectable_ =
-          is_group_protectable(maps_.get_map(), maps_.get_map().groups[location_.get_group(maps_.get_map())]);
-    return is_protectable_.value_or(true) ? deficit : 0;
   }
 
   // Whether a write in `state` to a usable disk would lower the deficit of the durable ones. An active write counts
@@ -271,11 +282,11 @@ class WriteRound {
 
   // A busy node is live, so its refusal is no reason to leave a domain unprotected.
   bool is_spread_refused() {
-    return is_busy(last_error_) && get_deficit(get_spread({State::kDurable})) > 0 && may_lower_deficit(State::kFailed);
+    return is_busy(last_error_) && get_spread({State::kDurable}).get_deficit() > 0 && may_lower_deficit(State::kFailed);
   }
 
   StoredShards make_result() {
-    const bool has_deficit = get_deficit(get_spread({State::kDurable})) > 0;
+    const bool has_deficit = get_spread({State::kDurable}).get_deficit() > 0;
     StoredShards stored;
     for (const Write& write : writes_) {
       // The voters learn of a deficit from the locations, so those must not hide it.
@@ -290,7 +301,7 @@ class WriteRound {
   // and then of second copies in other domains.
   void start_spreading_writes() {
     DomainSpread spread = get_spread({State::kDurable, State::kActive});
-    std::size_t deficit = get_deficit(spread);
+    std::size_t deficit = spread.get_deficit();
     for (const bool is_redundant : {false, true}) {
       for (std::uint8_t index = 0; index < shards_.size() && deficit > 0 && writes_.size() < max_write_count_;
            ++index) {
@@ -317,11 +328,13 @@ class WriteRound {
     if (std::ranges::any_of(writes_, is_outstanding)) return true;
     for (std::size_t index = 0; index < writes_.size() && writes_.size() < max_write_count_; ++index) {
       const auto [shard_index, substitute] = writes_[index].location;
-      const DiskId member = location_.get_member(maps_.get_map(), shard_index);
-      if (writes_[index].state != State::kDurable || is_assigned_a_shard(substitute.node) || is_full(substitute.node) ||
-          !is_node_free(member.node, shard_index) || !check_disk_usable(maps_, member))
+      if (writes_[index].state != State::kDurable || is_assigned_a_shard(substitute.node) ||
+          is_node_full(substitute.node))
         continue;
-      start_write({shard_index, member}, /*redundant=*/true);
+      const DiskId member = location_.get_member(maps_.get_map(), shard_index);
+      const std::optional<DiskId> disk = select_disk(member.node, shard_index, member.index);
+      if (!disk) continue;
+      start_write({shard_index, *disk}, /*redundant=*/true);
       writes_.back().released_index = index;
       return true;
     }
@@ -331,9 +344,39 @@ class WriteRound {
   // A node counts for at most one shard of the stripe, so that losing it costs at most one.
   [[nodiscard]] bool is_node_free(NodeId node, std::uint8_t shard_index) const {
     return std::ranges::none_of(writes_, [&](const Write& write) {
-      return write.location.disk.node == node && write.state != State::kReleased &&
+      return write.location.disk.node == node && write.state != State::kReleased && !write.is_disk_error() &&
              (!write.may_retry || write.location.shard_index != shard_index);
     });
+  }
+
+  [[nodiscard]] bool has_disk_error(DiskId disk) const {
+    return std::ranges::any_of(
+        writes_, [&](const Write& write) { return write.location.disk == disk && write.is_disk_error(); });
+  }
+
+  [[nodiscard]] bool is_disk_overdue(DiskId disk) const {
+    return std::ranges::any_of(
+        writes_, [&](const Write& write) { return write.location.disk == disk && write.state == State::kOverdue; });
+  }
+
+  [[nodiscard]] bool check_disk_available(DiskId disk) const {
+    return !has_disk_error(disk) && !is_disk_overdue(disk) && check_disk_usable(maps_, disk);
+  }
+
+  [[nodiscard]] bool is_preferred(DiskId disk) const {
+    return !maps_.get_map().is_disk_draining(disk) && !is_late(disk);
+  }
+
+  // Returns the first target of `node` from the index `disk_choice` on that is preferred, or else the first.
+  [[nodiscard]] std::optional<DiskId> select_disk(NodeId node, std::uint8_t shard_index,
+                                                  std::uint64_t disk_choice) const {
+    const ClusterMap& map = maps_.get_map();
+    const auto targets =
+        list_shard_targets(map, node, [this](DiskId disk) { return !is_full(disk) && check_disk_available(disk); });
+    if (targets.empty() || !is_node_free(node, shard_index)) return std::nullopt;
+    const std::size_t first_index = disk_choice % map.nodes[node].disks.size();
+    return std::ranges::min(targets, {},
+                            [&](DiskId disk) { return std::pair(!is_preferred(disk), disk.index < first_index); });
   }
 
   [[nodiscard]] bool is_member_usable(std::uint8_t shard_index) const {
@@ -344,7 +387,8 @@ class WriteRound {
 
   std::optional<DiskId> choose_replacement(std::uint8_t shard_index) {
     const DiskId member = location_.get_member(maps_.get_map(), shard_index);
-    const bool is_member_possible = is_node_free(member.node, shard_index) && check_node_responsive(maps_, member.node);
+    const bool is_member_possible =
+        is_node_free(member.node, shard_index) && !has_disk_error(member) && check_node_responsive(maps_, member.node);
     if (is_member_usable(shard_index) && !is_late(member)) return member;
     if (const auto disk = choose_usable_disk(shard_index, get_spread({State::kDurable, State::kActive}))) return disk;
     // As a last resort the member is tried even if the map lists it as down: the controllers may be down themselves.
@@ -358,6 +402,7 @@ class WriteRound {
       kSubstitute,
       kLateMember,
       kLateOrDrainingSubstitute,
+      kOtherDiskOfMember,
       kRetriedMember
     };
     const ClusterMap& map = maps_.get_map();
@@ -366,14 +411,7 @@ class WriteRound {
     std::tuple<std::size_t, Preference, Duration> best_rank;
     // Returns true if no other disk can be better.
     const auto add_candidate = [&](DiskId disk, Preference preference) {
-      const auto is_overdue = [&](const Write& write) {
-        return write.location.disk == disk && write.state == State::kOverdue;
-      };
-      if (!is_node_free(disk.node, shard_index) || std::ranges::any_of(writes_, is_overdue) ||
-          !check_disk_usable(maps_, disk))
-        return false;
-      const std::size_t deficit =
-          is_protectable_.value_or(true) ? spread.get_deficit_with(shard_index, disk.node) : min_deficit;
+      const std::size_t deficit = spread.get_deficit_with(shard_index, disk.node);
       if (const std::tuple rank(deficit, preference, get_wait(disk)); !best_disk || rank < best_rank) {
         best_disk = disk;
         best_rank = rank;
@@ -383,8 +421,14 @@ class WriteRound {
 
     const DiskId member = location_.get_member(map, shard_index);
     const Preference member_preference = is_late(member) ? Preference::kLateMember : Preference::kMember;
-    if (add_candidate(member, is_member_usable(shard_index) ? member_preference : Preference::kRetriedMember))
-      return member;
+    if (is_node_free(member.node, shard_index) && check_disk_available(member)) {
+      if (add_candidate(member, is_member_usable(shard_index) ? member_preference : Preference::kRetriedMember))
+        return member;
+    } else if (!is_disk_overdue(member) || was_overdue_) {
+      // A member that is overdue for the first time is more likely to share a load with its node than to hang.
+      if (const auto disk = select_disk(member.node, shard_index, member.index))
+        add_candidate(*disk, Preference::kOtherDiskOfMember);
+    }
 
     // Every stripe of an object probes the nodes in the same order, which keeps the record's list of locations short.
     Random random(stripe_.record.version.write_id + shard_index);
@@ -392,10 +436,11 @@ class WriteRound {
     const std::uint64_t disk_choice = random.draw_bits();
     for (std::size_t offset = 0; offset < map.nodes.size(); ++offset) {
       const auto node = static_cast<NodeId>((first_node + offset) % map.nodes.size());
-      if (map.nodes[node].disks.empty() || is_assigned_a_shard(node) || is_full(node)) continue;
-      const DiskId disk{node, static_cast<std::uint8_t>(disk_choice % map.nodes[node].disks.size())};
-      const bool is_preferred = !map.is_disk_draining(disk) && !is_late(disk);
-      if (add_candidate(disk, is_preferred ? Preference::kSubstitute : Preference::kLateOrDrainingSubstitute)) break;
+      const std::optional<DiskId> disk =
+          is_assigned_a_shard(node) ? std::nullopt : select_disk(node, shard_index, disk_choice);
+      if (disk &&
+          add_candidate(*disk, is_preferred(*disk) ? Preference::kSubstitute : Preference::kLateOrDrainingSubstitute))
+        break;
     }
     return best_disk;
   }
@@ -414,12 +459,8 @@ class WriteRound {
       write.state = State::kFailed;
       write.may_retry = absl::IsUnavailable(status);
       write.is_refused = is_busy(status);
-      write.lacks_space = absl::IsOutOfRange(status);
-      if (write.lacks_space) {
-        refusals_[write.location.disk.node] = {runtime_.now(), modeled_size_};
-        ++max_write_count_;
-      }
-      if (!write.lacks_space || last_error_.ok()) last_error_ = status;
+      if (absl::IsOutOfRange(status)) record_space_refusal(write.location.disk, status);
+      if (!absl::IsOutOfRange(status) || last_error_.ok()) last_error_ = status;
       return;
     }
     // A late disk that finishes while others are still writing has recovered.
@@ -460,6 +501,7 @@ class WriteRound {
   ShardChecksums checksums_;
   const IoContext& context_;
   KeyLocation location_;
+  DomainSpread empty_spread_;
   std::size_t required_count_;
   std::uint64_t modeled_size_;
   Cost cost_;
@@ -468,7 +510,7 @@ class WriteRound {
   absl::InlinedVector<Write, kGroupSize> writes_;
   std::size_t max_write_count_ = kMaxWriteCount;
   std::bitset<kGroupSize> durable_;
-  std::optional<bool> is_protectable_;  // Of the group. Computed at the first deficit.
+  absl::btree_set<DiskId> full_disks_;  // According to the refusals of this stripe.
 
   // From the second time on, an overdue write is replaced even without a hedge budget. Its disk is then so much slower
   // than the others that the write might otherwise wait until its deadline.

@@ -21,18 +21,18 @@ class ShardWriter {
   // The latest estimate of each disk's wait, by node and index.
   using DiskWaits = absl::flat_hash_map<std::pair<NodeId, std::uint8_t>, Duration>;
 
-  // A node's latest refusal for lack of space. It may still take smaller shards.
+  // A disk's latest refusal for lack of space. It may still take smaller shards.
   struct Refusal {
     TimePoint time;
     std::uint64_t modeled_size = 0;
   };
-  using Refusals = absl::flat_hash_map<NodeId, Refusal>;
+  using Refusals = absl::flat_hash_map<std::pair<NodeId, std::uint8_t>, Refusal>;
 
   explicit ShardWriter(MapClient& maps) : maps_(maps) {}
 
   // Encodes `data`, and succeeds once all shards but one are durable on distinct nodes. Where too few members answer in
-  // time, substitutes outside the group take their shards. The shards `present` are durable on distinct nodes already.
-  // Fails with kOutOfRange only if too few nodes have space.
+  // time, substitutes outside the group or the members' other disks take their shards. The shards `present` are durable
+  // on distinct nodes already. Fails with kOutOfRange only if too few nodes have space.
   Task<Result<StoredShards>> write_shards(StripeRef stripe, Bytes data, IoContext context, ShardLocations present = {});
 
   // Keeps the members' quotes for later writes. One lookup ends before all of them have answered.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/placement/shard_targets.h"
 #include "runtime/storage_keys.h"
 #include "storage/protocol/node_health.h"
 #include "storage/protocol/stripe_spread.h"
@@ -16,15 +17,16 @@ constexpr std::uint64_t kBufferCapacity = 8 * kStripeSize;
 // Whether a further shard on a usable node would lower the deficit of a stripe that has shards at `locations`.
 bool can_lower_deficit(MapClient& maps, std::string_view key, const Layout& layout, const ShardLocations& locations) {
   const ClusterMap& map = maps.get_map();
-  const DomainSpread spread = make_spread(map, layout, locations);
+  const DomainSpread spread = make_spread(map, KeyLocation(key, map.groups.size()), layout, locations);
   const std::size_t deficit = spread.get_deficit();
-  if (deficit == 0 || !is_group_protectable(map, map.groups[KeyLocation(key, map.groups.size()).get_group()]))
-    return false;
+  if (deficit == 0) return false;
+  const auto is_usable = [&](DiskId disk) { return check_disk_usable(maps, disk); };
   for (std::size_t id = 0; id < map.nodes.size(); ++id) {
     const auto node = static_cast<NodeId>(id);
     if (std::ranges::any_of(locations, [&](ShardLocation location) { return location.disk.node == node; })) continue;
     for (std::size_t index = 0; index < layout.get_shard_count(); ++index) {
-      if (spread.get_deficit_with(index, node) < deficit && check_node_usable(maps, node)) return true;
+      if (spread.get_deficit_with(index, node) < deficit && !list_shard_targets(map, node, is_usable).empty())
+        return true;
     }
   }
   return false;
@@ -36,7 +38,8 @@ ShardLocations select_counted_shards(const ClusterMap& map, const StripeRef& str
   for (const ShardHolder& holder : holders) {
     const auto [shard_index, disk] = holder.location;
     if (std::ranges::any_of(locations, [&](ShardLocation other) { return other.disk.node == disk.node; })) continue;
-    const DomainSpread spread = make_spread(map, stripe.record.layout, locations);
+    const DomainSpread spread =
+        make_spread(map, KeyLocation(stripe.key, map.groups.size()), stripe.record.layout, locations);
     if (spread.get_deficit_with(shard_index, disk.node) < spread.get_deficit()) locations.push_back(holder.location);
   }
   return locations;

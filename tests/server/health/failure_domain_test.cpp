@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "control/client/map_client.h"
+#include "net/rpc/server.h"
 #include "server/health/health_fixture.h"
 #include "server/monitoring/status_view.h"
 
@@ -146,6 +148,30 @@ TEST_F(FailureDomainTest, StatusNamesTheRacksUntilAMemberHasLearnedOfItsMissingS
   cluster_->heal_partitions();
   ASSERT_TRUE(wait_until([&] { return fetch_unprotected_racks().empty(); }, 10s));
   EXPECT_EQ(count_outside_shards(0), 6);
+}
+
+// Node 0 is replaced by a server that, like version 0.6.0, knows no merge request. No controller marks it as down.
+TEST_F(FailureDomainTest, MemberWithoutMergeRequestsGetsANoticeOfItsMissingShard) {
+  config_.node.sweep_interval = 24h;
+  start_in_racks(9, 3);
+  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
+    cluster_->kill_process(cluster_->get_controller_process(index));
+  SimProcess& process = cluster_->get_node_process(0);
+  cluster_->get_simulator().get_network().add_partition(std::vector{&cluster_->get_gateway_process(0)},
+                                                        std::vector{&process});
+  kill_node(0);
+  process.restart();
+  rpc::Server server(process, cluster_->get_access().cluster_secret, get_server_name(0));
+  std::vector<GroupId> stale_groups;
+  server.register_handler<WriteNotice>([&](const WriteNotice& notice, auto responder) {
+    stale_groups.insert(stale_groups.end(), notice.stale_groups.begin(), notice.stale_groups.end());
+    responder.send_reply({});
+  });
+  expect_ok(server.listen(cluster_->get_node_address(0)));
+  run_for(1s);
+  expect_ok(client_->write_key(0, kStripeLayout));
+  run_for(2s);
+  EXPECT_THAT(stale_groups, testing::Not(testing::IsEmpty()));
 }
 
 // Rack 0 has the only spare node, so the repair of node 1 puts four members there.

@@ -97,6 +97,36 @@ TEST_P(SilentMemberTest, ObjectSurvivesTwoLossesOnceTheClusterIsHealthy) {
   EXPECT_TRUE(status.ok()) << status;
 }
 
+// The voters get the map with the failure before the record is durable, and the gateway crashes meanwhile.
+TEST_F(MissedCommitTest, SubstituteThatFailsDuringTheSyncOfTheVotesCausesAMerge) {
+  const ClusterMap map = fetch_map();
+  const Bytes stored_key = make_tenant_key(tenant_, campaign::RegisterClient::get_key_name(0));
+  const Group& group = map.groups[KeyLocation(stored_key, map.groups.size()).get_group()];
+  SimProcess& gateway = cluster_->get_gateway_process(0);
+  cluster_->get_simulator().get_network().add_partition(
+      {&gateway}, {&cluster_->get_node_process(group.disks[0].node), &cluster_->get_node_process(group.disks[1].node)});
+  read_all_keys();
+  std::unique_ptr<ObjectWriter> writer = write_without_commit(0);
+  const auto shards = find_shards(0);
+  const auto substitute =
+      std::ranges::find_if(shards, [&](const auto& shard) { return !group.find_slot(shard.first.node); });
+  ASSERT_NE(substitute, shards.end());
+  for (const DiskId disk : std::span(group.disks).subspan(2))
+    cluster_->get_node_disk(disk.node).set_config({.minimum_sync_latency = 800ms, .maximum_sync_latency = 800ms});
+  gateway.spawn([](std::unique_ptr<ObjectWriter> owned_writer, TimePoint deadline) -> Task<> {
+    (co_await owned_writer->commit({}, deadline)).IgnoreError();
+  }(std::move(writer), get_deadline()));
+  run_for(20ms);
+  cluster_->kill_process(gateway);
+  const DiskId failed_disk = substitute->first;
+  expect_ok(call_node(failed_disk.node, InjectFault{FaultKind::kFailDisk, failed_disk.index}).status());
+  for (const DiskId disk : group.disks) cluster_->get_node_disk(disk.node).set_config({});
+  run_for(3s);
+  ASSERT_TRUE(wait_until([&] { return is_redundant(fetch_status()); }));
+  const auto is_member = [&](const auto& shard) { return group.find_slot(shard.first.node).has_value(); };
+  EXPECT_EQ(std::ranges::count_if(find_shards(0), is_member), kGroupSize);
+}
+
 TEST_F(MissedCommitTest, RemovalOfASubstituteCostsNoShard) {
   // The collection after a restart postpones the next one, in which a draining node would notify the members.
   restart_node(11);

@@ -1,7 +1,7 @@
 add_library(tierq_campaign STATIC campaign.cpp register_client.cpp storage_audit.cpp fault_schedule.cpp
             operator_mistakes.cpp node_retirement.cpp fork_campaign.cpp conditional_client.cpp disk_inspector.cpp
             durability_checker.cpp gateway_faults.cpp outage_campaign.cpp retrying_client.cpp s3_connection.cpp
-            partition_campaign.cpp
+            partition_campaign.cpp protection_campaign.cpp
             race_campaign.cpp availability_campaign.cpp partial_faults.cpp quota_campaign.cpp part_campaign.cpp
             volume_campaign.cpp rack_campaign.cpp zone_campaign.cpp reboot_campaign.cpp configuration_campaign.cpp
             key_campaign.cpp)
@@ -15,7 +15,7 @@ add_executable(fault_campaign)
 target_link_libraries(fault_campaign PRIVATE fault_campaign_main)
 
 # One test for each simulation, so that a test stays far below the timeout under the sanitizers on a slow machine.
-foreach(part faults outages races availability forks volumes racks)
+foreach(part faults outages races availability forks volumes racks protection)
   foreach(seed RANGE 1 44)
     add_test(NAME FaultCampaign.${part}_seed_${seed} COMMAND fault_campaign --first-seed ${seed} --part ${part})
     set_tests_properties(FaultCampaign.${part}_seed_${seed} PROPERTIES LABELS campaign)

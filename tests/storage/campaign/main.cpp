@@ -4,6 +4,7 @@
 
 #include "storage/campaign/configuration_campaign.h"
 #include "storage/campaign/key_campaign.h"
+#include "storage/campaign/protection_campaign.h"
 #include "storage/campaign/quota_campaign.h"
 #include "storage/campaign/rack_campaign.h"
 #include "storage/campaign/volume_campaign.h"
@@ -31,9 +32,9 @@ int main(int argc, char** argv) {
   app.add_option("--first-seed", first_seed, "The first seed");
   app.add_option("--count", seed_count, "The number of consecutive seeds");
   app.add_option("--part", part, "The simulation to run for each seed")
-      ->check(CLI::IsMember({"all", "faults", "devices", "logs", "splits", "outages", "racks", "zones", "reboots",
-                             "races", "availability", "partitions", "forks", "quotas", "parts", "garbage", "volumes",
-                             "configurations", "keys"}));
+      ->check(CLI::IsMember({"all",    "faults",     "devices", "logs",    "splits",         "outages",    "racks",
+                             "zones",  "protection", "reboots", "races",   "availability",   "partitions", "forks",
+                             "quotas", "parts",      "garbage", "volumes", "configurations", "keys"}));
   CLI11_PARSE(app, argc, argv);
 
   bool has_failed = false;
@@ -48,6 +49,7 @@ int main(int argc, char** argv) {
     run_part("outages", tierq::campaign::run_outage_campaign);
     run_part("racks", tierq::campaign::run_rack_campaign);
     run_part("zones", tierq::campaign::run_zone_campaign);
+    run_part("protection", tierq::campaign::run_protection_campaign);
     run_part("reboots", tierq::campaign::run_reboot_campaign);
     run_part("races", tierq::campaign::run_race_campaign);
     run_part("availability", tierq::campaign::run_availability_campaign);

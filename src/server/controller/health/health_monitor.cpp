@@ -6,6 +6,7 @@
 
 #include "control/placement/failure_domains.h"
 #include "control/placement/filled_fraction.h"
+#include "control/placement/shard_targets.h"
 #include "server/controller/health/headroom.h"
 #include "server/controller/membership/membership.h"
 
@@ -31,6 +32,12 @@ std::size_t count_shed_classes(const qos::Shedding& shedding) {
 
 using SlotSet = std::bitset<kGroupSize>;
 
+// Whether the member of `slot` has the shards that were written since it took over the slot, and can store more.
+bool takes_new_shards(const ClusterMap& map, const ReportTable& reports, GroupId id, std::size_t slot) {
+  return is_shard_target(map, map.groups[id].disks[slot], [&](DiskId disk) { return !reports.is_full(disk); }) &&
+         !reports.lacks_new_shards(id, slot);
+}
+
 DomainSpread make_group_spread(const ClusterMap& map, const ReportTable& reports, GroupId id, SlotSet excluded_slots) {
   const Group& group = map.groups[id];
   DomainSpread spread(map);
@@ -40,9 +47,10 @@ DomainSpread make_group_spread(const ClusterMap& map, const ReportTable& reports
   }
   for (const Backfill& backfill : group.backfills) {
     const std::size_t slot = backfill.slot;
+    // The migration source lacks the writes since the move, and erases the shards that the member has copied.
     if (!excluded_slots[slot] && backfill.is_source_complete && map.is_disk_up(backfill.source) &&
-        map.is_disk_up(group.disks[slot]) && !reports.is_complete(id, slot) && !reports.lacks_new_shards(id, slot))
-      spread.add_shard(slot, backfill.source.node);
+        takes_new_shards(map, reports, id, slot) && !reports.is_complete(id, slot))
+      spread.add_moving_shard(slot, backfill.source.node, group.disks[slot].node);
   }
   return spread;
 }
@@ -63,15 +71,17 @@ std::map<GroupId, SlotSet> collect_uncertain_slots(const ClusterMap& map, const 
 std::vector<std::string> list_unprotected_domains(const ClusterMap& map, const ReportTable& reports,
                                                   DomainLevel level) {
   std::set<std::string_view> labels;
+  bool needs_substitutes = false;  // These may be in any domain.
   const auto add_labels = [&](GroupId id, SlotSet excluded_slots) {
-    for (const std::string_view label :
-         make_group_spread(map, reports, id, excluded_slots).list_unprotected_domains(level))
-      labels.insert(label);
+    const DomainSpread spread = make_group_spread(map, reports, id, excluded_slots);
+    needs_substitutes = needs_substitutes || !spread.is_readable();
+    for (const std::string_view label : spread.list_unprotected_domains(level)) labels.insert(label);
   };
   for (GroupId id = 0; id < map.groups.size(); ++id) add_labels(id, {});
-  for (const auto& [id, slots] : collect_uncertain_slots(map, reports)) {
-    // A spread names only domains that have one of its shards, so each slot is included once.
-    for (std::size_t slot = 0; slot < kGroupSize; ++slot) add_labels(id, SlotSet(slots).reset(slot));
+  for (const auto& [id, slots] : collect_uncertain_slots(map, reports)) add_labels(id, slots);
+  for (const NodeInfo& node : map.nodes) {
+    if (needs_substitutes && node.up && !get_domain_label(node, level).empty())
+      labels.insert(get_domain_label(node, level));
   }
   return {labels.begin(), labels.end()};
 }
@@ -218,8 +228,8 @@ void HealthMonitor::describe_groups(ClusterStatus& status) const {
       const bool is_complete = is_up && reports_.is_complete(id, slot);
       // The migration source lacks the writes since the move, so it counts only beside a member that stores those, and
       // for one slot of a group: the other eight suffice for two losses.
-      const bool has_source = group.has_backfill(slot) && !map_.is_rebuilding(group, slot) && is_up &&
-                              !reports_.is_full(group.disks[slot]) && !reports_.lacks_new_shards(id, slot);
+      const bool has_source =
+          group.has_backfill(slot) && !map_.is_rebuilding(group, slot) && takes_new_shards(map_, reports_, id, slot);
       if (is_complete || (has_source && !std::exchange(has_counted_source, true))) {
         if (!reports_.has_merged(group.disks[slot].node)) ++status.unchecked_slot_count;
         continue;

@@ -76,8 +76,8 @@ Task<> TermRunner::run_terms() {
 // After a recovery, this also ends the work that began under the replaced state.
 void TermRunner::start_leader(Duration leaderless_time) {
   tenant_administrator_.reset();
-  leader_.emplace(config_, client_, state_, leaderless_time);
   prober_.emplace(client_, state_.get_map());
+  leader_.emplace(config_, client_, state_, *prober_, leaderless_time);
   rollback_detector_.start_term(leader_->get_maps());
   const NodeObservations observations = wire::decode<NodeObservations>(log_.get_note()).value_or(NodeObservations());
   leader_->get_maps().adopt_observations(observations);

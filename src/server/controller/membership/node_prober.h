@@ -33,6 +33,9 @@ class NodeProber {
   // Whether `node`, which is in the map, was found unreachable at the address there.
   [[nodiscard]] bool is_unreachable(NodeId node) const;
 
+  // Whether other processes have lately kept failing to reach `node`.
+  [[nodiscard]] bool is_suspected(NodeId node) const;
+
   // Names each unreachable node that still sends heartbeats, and its address. A last element names the nodes that are
   // up although other processes fail to reach them.
   [[nodiscard]] std::vector<std::string> describe_unreachable_nodes() const;
@@ -54,8 +57,6 @@ class NodeProber {
     TimePoint start_time;
     TimePoint report_time;
   };
-
-  [[nodiscard]] bool is_suspected(NodeId node) const;
 
   // With `needs_reference`, a failure counts only if another node answers, so a fault of this process blames nobody.
   Task<> probe_target(Target target, bool needs_reference);

@@ -4,17 +4,34 @@
 
 #include <set>
 
+#include "control/placement/shard_targets.h"
 #include "server/controller/membership/membership.h"
 
 namespace tierq {
 namespace {
 
+// Whether writes would lack space even if all nodes ran. An operator must still be able to restart a node then.
+bool check_cluster_full(const ClusterMap& map, const ReportTable& reports) {
+  const auto down_count = std::ranges::count_if(
+      map.nodes, [](const NodeInfo& node) { return !node.up && !node.out && !node.address.empty(); });
+  return count_target_nodes(map, [&](DiskId disk) { return !reports.is_full(disk); }) +
+             static_cast<std::size_t>(down_count) <
+         kMinWriteNodeCount;
+}
+
 class StopCheck {
  public:
-  StopCheck(const ClusterMap& map, const ReportTable& reports, const MaintenanceTable& maintenance)
-      : map_(map), reports_(reports), is_stopped_(map.nodes.size()) {
+  StopCheck(const ClusterMap& map, const ReportTable& reports, const NodeProber& prober,
+            const MaintenanceTable& maintenance)
+      : map_(map),
+        reports_(reports),
+        is_stopped_(map.nodes.size()),
+        is_cluster_full_(check_cluster_full(map, reports)) {
     for (const MaintenanceTable::Entry& entry : maintenance.entries) {
       if (entry.node < is_stopped_.size()) is_stopped_[entry.node] = true;
+    }
+    for (std::size_t node = 0; node < map.nodes.size(); ++node) {
+      if (prober.is_suspected(static_cast<NodeId>(node))) is_stopped_[node] = true;
     }
   }
 
@@ -30,7 +47,8 @@ class StopCheck {
     if (verdict.blocked_group_count > 1)
       verdict.obstacle += fmt::format(" ({} groups are blocked in all)", verdict.blocked_group_count);
     if (verdict.obstacle.empty() && lacks_writable_nodes()) {
-      verdict.obstacle = fmt::format("fewer than {} nodes would be left to store a write's shards", kMinWriteNodeCount);
+      verdict.obstacle = fmt::format("fewer than {} nodes with free space would be left to store a write's shards",
+                                     kMinWriteNodeCount);
     }
     return verdict;
   }
@@ -39,12 +57,10 @@ class StopCheck {
   [[nodiscard]] bool is_running(DiskId disk) const { return map_.is_disk_up(disk) && !is_stopped_[disk.node]; }
 
   [[nodiscard]] bool lacks_writable_nodes() const {
-    std::size_t count = 0;
-    for (std::size_t node = 0; node < map_.nodes.size(); ++node) {
-      const bool has_disk = !std::ranges::all_of(map_.nodes[node].disks, &DiskInfo::failed);
-      count += map_.nodes[node].up && !is_stopped_[node] && has_disk ? 1 : 0;
-    }
-    return !map_.groups.empty() && count < kMinWriteNodeCount;
+    const auto is_available = [this](DiskId disk) {
+      return !is_stopped_[disk.node] && (is_cluster_full_ || !reports_.is_full(disk));
+    };
+    return !map_.groups.empty() && count_target_nodes(map_, is_available) < kMinWriteNodeCount;
   }
 
   // Leaves `is_stopped_` set for the selected nodes.
@@ -112,24 +128,25 @@ class StopCheck {
     const std::size_t absent_count = others.size();
     std::erase_if(others, [&](NodeId node) { return nodes.contains(node); });
     const bool is_transient = running_count + kMaxAbsentMemberCount >= kGroupSize;
-    const std::string cause =
-        others.empty() ? ""
-                       : fmt::format(": {} {} {} down, in maintenance or {}", others.size() > 1 ? "nodes" : "node",
-                                     fmt::join(others, ", "), others.size() > 1 ? "are" : "is",
-                                     is_transient ? "catching up" : "on a failed disk");
+    const std::string cause = others.empty() ? ""
+                                             : fmt::format(": {} {} {} down, unreachable, in maintenance or {}",
+                                                           others.size() > 1 ? "nodes" : "node",
+                                                           fmt::join(others, ", "), others.size() > 1 ? "are" : "is",
+                                                           is_transient ? "catching up" : "on a failed disk");
     return fmt::format("group {} would lack the {} of {} members, and can spare {}{}", id,
                        lacks_votes ? "votes" : "shards", absent_count, kMaxAbsentMemberCount, cause);
   }
 
   const ClusterMap& map_;
   const ReportTable& reports_;
-  std::vector<bool> is_stopped_;  // By node.
+  std::vector<bool> is_stopped_;  // By node. Also set if other processes cannot reach it.
+  bool is_cluster_full_;
 };
 
 }  // namespace
 
-Result<StopVerdict> check_stop(const ClusterMap& map, const ReportTable& reports, const MaintenanceTable& maintenance,
-                               const std::vector<NodeId>& nodes) {
+Result<StopVerdict> check_stop(const ClusterMap& map, const ReportTable& reports, const NodeProber& prober,
+                               const MaintenanceTable& maintenance, const std::vector<NodeId>& nodes) {
   for (const NodeId node : nodes) {
     if (Status status = check_node_exists(map, node); !status.ok()) return status;
   }
@@ -137,7 +154,7 @@ Result<StopVerdict> check_stop(const ClusterMap& map, const ReportTable& reports
     if (map.nodes[node].up && reports.find_report(static_cast<NodeId>(node)) == nullptr)
       return absl::UnavailableError(fmt::format("the leader is waiting for a report of node {}", node));
   }
-  return StopCheck(map, reports, maintenance).judge_nodes({nodes.begin(), nodes.end()});
+  return StopCheck(map, reports, prober, maintenance).judge_nodes({nodes.begin(), nodes.end()});
 }
 
 }  // namespace tierq

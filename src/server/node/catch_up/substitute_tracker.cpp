@@ -2,6 +2,7 @@
 
 #include "control/placement/salvage.h"
 #include "net/rpc/call.h"
+#include "runtime/concurrent_loop.h"
 #include "runtime/signal.h"
 #include "storage/protocol/node_health.h"
 #include "storage/protocol/stripe_spread.h"
@@ -13,6 +14,9 @@ namespace {
 constexpr Duration kRequestTimeout = 2s;
 constexpr Duration kLeasePollInterval = 50ms;
 constexpr Duration kRetryDelay = 250ms;
+
+// A member that has sent no heartbeat for this long is down.
+constexpr Duration kReportDelay = 1s;
 
 }  // namespace
 
@@ -33,16 +37,14 @@ SubstitutedSlots find_substituted_slots(const ClusterMap& map, const KeyLocation
   slots |= slots_with_substitute;
   if (slots.none()) return {};
 
-  DomainSpread member_spread = make_spread(map, record.layout);
-  for (std::uint8_t index = 0; index < record.layout.get_shard_count(); ++index)
-    member_spread.add_shard(index, key_location.get_member(map, index).node);
   // A record keeps the locations of substitutes that were lost during its write.
   const bool has_lost_substitute = std::ranges::any_of(record.locations, [&](ShardLocation location) {
     return slots[key_location.get_slot(location.shard_index)] &&
            (!map.is_disk_up(location.disk) || map.nodes[location.disk.node].boot_epoch > record.version.epoch);
   });
-  return {slots, has_lost_substitute ||
-                     make_spread(map, record.layout, record.locations).get_deficit() > member_spread.get_deficit()};
+  return {slots,
+          has_lost_substitute || make_spread(map, key_location, record.layout, record.locations)
+                                     .has_higher_domain_deficit(make_member_spread(map, key_location, record.layout))};
 }
 
 SubstituteTracker::SubstituteTracker(NodeState node, rpc::Server& server, std::function<void()> on_merge_required)
@@ -75,7 +77,7 @@ void SubstituteTracker::queue_requests(Membership& membership, std::bitset<kGrou
     if (!slots[index]) continue;
     const Slot slot{membership.membership_interval.group, index};
     queued_slots_.insert(slot);
-    if (membership.unprotected_slots[index]) unprotected_slots_.insert(slot);
+    uncertain_slots_.insert(slot);
   }
   membership.substituted_slots &= ~slots;
   membership.unprotected_slots &= ~slots;
@@ -83,7 +85,7 @@ void SubstituteTracker::queue_requests(Membership& membership, std::bitset<kGrou
 }
 
 void SubstituteTracker::describe_requests(NodeReport& report) const {
-  for (const auto& [group, slot] : unprotected_slots_) report.uncertain_slots.push_back({group, slot});
+  for (const auto& [group, slot] : uncertain_slots_) report.uncertain_slots.push_back({group, slot});
   if (is_sending_ || barrier_count_ > 0) report.has_pending_merges = true;
 }
 
@@ -91,7 +93,7 @@ Task<> SubstituteTracker::send_requests() {
   co_await sleep_for(node_.runtime, 0s);  // The caller is applying a map.
   while (true) {
     co_await send_round();
-    absl::erase_if(unprotected_slots_, [this](const Slot& slot) { return !queued_slots_.contains(slot); });
+    absl::erase_if(uncertain_slots_, [this](const Slot& slot) { return !queued_slots_.contains(slot); });
     if (queued_slots_.empty()) break;
     co_await sleep_for(node_.runtime, kRetryDelay);
   }
@@ -106,28 +108,33 @@ Task<> SubstituteTracker::send_round() {
     const DiskId member = map.groups[slot.first].disks[slot.second];
     if (map.is_disk_up(member)) slots_by_member[member.node].push_back(slot);
   }
-  absl::btree_set<NodeId> forwarded_members;
-  rpc::CallSet<RequireMerge> calls(node_.maps.get_client());
-  for (const auto& [member, slots] : slots_by_member) {
+  const std::vector<std::pair<NodeId, std::vector<Slot>>> requests(slots_by_member.begin(), slots_by_member.end());
+  absl::btree_set<NodeId> failed_members;
+  const auto send_member_request = [&](std::size_t index) -> Task<Status> {
+    const auto& [member, slots] = requests[index];
     RequireMerge request{.member = member};
     for (const auto& [group, slot] : slots) request.entries.push_back({group, compute_digests(group)});
-    const NodeId receiver = select_receiver(member, slots.front().first);
-    if (receiver != member) forwarded_members.insert(member);
-    calls.start_call(member, node_.maps.get_node_peer(receiver), request);
-  }
+    if (!(co_await send_request(select_receiver(member, slots.front().first), std::move(request))).ok()) {
+      failed_members.insert(member);
+      queued_slots_.insert(slots.begin(), slots.end());
+    }
+    co_return absl::OkStatus();
+  };
+  (co_await run_concurrently(node_.runtime, requests.size(), requests.size(), send_member_request)).IgnoreError();
+  failed_members_ = std::move(failed_members);
+}
+
+// A member of version 0.6.0 knows no merge request, but a notice makes it merge, and report the group as incomplete
+// until then. Its reply does not wait for that report.
+Task<Status> SubstituteTracker::send_request(NodeId receiver, RequireMerge request) {
   const TimePoint deadline = node_.runtime.now() + kRequestTimeout;
-  while (const auto outcome = co_await calls.wait_for_outcome(deadline)) {
-    // A node of an earlier release merges all its groups after any change.
-    const auto member = static_cast<NodeId>(outcome->tag);
-    if (outcome->result.ok() ||
-        (absl::IsUnimplemented(outcome->result.status()) && !forwarded_members.contains(member)))
-      slots_by_member.erase(member);
-  }
-  failed_members_.clear();
-  for (const auto& [member, slots] : slots_by_member) {
-    failed_members_.insert(member);
-    queued_slots_.insert(slots.begin(), slots.end());
-  }
+  const Status status = (co_await rpc::call(node_.maps.get_node_peer(receiver), request, deadline)).status();
+  if (!absl::IsUnimplemented(status) || receiver != request.member) co_return status;
+  WriteNotice notice;
+  for (const RequireMerge::Entry& entry : request.entries) notice.stale_groups.push_back(entry.group);
+  const auto reply = co_await rpc::call(node_.maps.get_node_peer(receiver), std::move(notice), deadline);
+  if (reply.ok()) co_await sleep_for(node_.runtime, kReportDelay);
+  co_return reply.status();
 }
 
 // The link to `member` may be cut, so a repetition goes through any member of the group.
@@ -142,8 +149,9 @@ Task<> SubstituteTracker::forward_request(RequireMerge request, rpc::Responder<R
     responder.send_error(absl::UnavailableError("the node's map lacks the member of the request"));
     co_return;
   }
-  rpc::Peer& peer = node_.maps.get_node_peer(request.member);
-  responder.send_result(co_await rpc::call(peer, std::move(request), node_.runtime.now() + kRequestTimeout));
+  const NodeId member = request.member;
+  const Status status = co_await send_request(member, std::move(request));
+  status.ok() ? responder.send_reply({}) : responder.send_error(status);
 }
 
 std::optional<RecordDigests> SubstituteTracker::compute_digests(GroupId group) const {

@@ -12,7 +12,7 @@ namespace tierq {
 // The slots that have a shard of a record, but whose members are not its only locations.
 struct SubstitutedSlots {
   std::bitset<kGroupSize> slots;
-  bool has_deficit = false;  // The record's shards are spread over the failure domains worse than its members.
+  bool has_deficit = false;  // Some failure domain is protected worse by the record's shards than by its members.
 };
 
 SubstitutedSlots find_substituted_slots(const ClusterMap& map, const KeyLocation& key_location, const Record& record);
@@ -47,6 +47,7 @@ class SubstituteTracker {
   void queue_requests(Membership& membership, std::bitset<kGroupSize> slots);
   Task<> send_requests();
   Task<> send_round();
+  Task<Status> send_request(NodeId receiver, RequireMerge request);
   NodeId select_receiver(NodeId member, GroupId group);
   Task<> forward_request(RequireMerge request, rpc::Responder<RequireMerge> responder);
   void serve_request(const RequireMerge& request, rpc::Responder<RequireMerge> responder);
@@ -57,8 +58,8 @@ class SubstituteTracker {
   NodeState node_;
   std::function<void()> on_merge_required_;
   absl::btree_set<Slot> queued_slots_;
-  absl::btree_set<Slot> unprotected_slots_;  // Queued or in flight.
-  absl::btree_set<NodeId> failed_members_;   // In the last round.
+  absl::btree_set<Slot> uncertain_slots_;   // Queued or in flight.
+  absl::btree_set<NodeId> failed_members_;  // In the last round.
   bool is_sending_ = false;
   std::size_t barrier_count_ = 0;
   std::deque<PendingReply> pending_replies_;

@@ -12,13 +12,9 @@ constexpr Duration kLookupTimeout = 1s;
 
 // Whether the copy of `id` on `node` protects a failure domain that the members' shards do not, until a slot moves.
 bool is_needed_for_domain(const ClusterMap& map, const Layout& layout, const ShardId& id, NodeId node) {
-  const KeyLocation location(id.key, map.groups.size());
-  DomainSpread spread = make_spread(map, layout);
-  for (std::size_t index = 0; index < layout.get_shard_count(); ++index)
-    spread.add_shard(index, location.get_member(map, index).node);
+  const DomainSpread spread = make_member_spread(map, KeyLocation(id.key, map.groups.size()), layout);
   return id.shard_index < layout.get_shard_count() &&
-         spread.get_deficit_with(id.shard_index, node) < spread.get_deficit() &&
-         is_group_protectable(map, map.groups[location.get_group()]);
+         spread.get_deficit_with(id.shard_index, node) < spread.get_deficit();
 }
 
 }  // namespace

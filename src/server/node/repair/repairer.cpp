@@ -141,7 +141,7 @@ std::vector<ShardLocation> list_substitutes(const ClusterMap& map, const StripeR
            (slot && stripe.record.has_shard(location.get_shard_index(*slot))) ||
            std::ranges::any_of(present, [&](ShardLocation other) { return other.disk.node == node; });
   });
-  const DomainSpread spread = make_spread(map, stripe.record.layout, present);
+  const DomainSpread spread = make_spread(map, location, stripe.record.layout, present);
   const std::vector<ShardLocation> unsorted = substitutes;
   std::ranges::sort(substitutes, {}, [&](ShardLocation substitute) {
     return std::pair(spread.get_deficit_with(shard_index, substitute.disk.node),
