@@ -129,7 +129,7 @@ class StopCheck {
     std::erase_if(others, [&](NodeId node) { return nodes.contains(node); });
     const bool is_transient = running_count + kMaxAbsentMemberCount >= kGroupSize;
     const std::string cause = others.empty() ? ""
-                                             : fmt::format(": {} {} {} down, unreachable, in maintenance or {}",
+                                             : fmt::format(": {} {} {} down, in maintenance, unreachable or {}",
                                                            others.size() > 1 ? "nodes" : "node",
                                                            fmt::join(others, ", "), others.size() > 1 ? "are" : "is",
                                                            is_transient ? "catching up" : "on a failed disk");
