@@ -8,13 +8,13 @@
 // - A merge is atomic, and all members answer it. One that lacks an answer waits instead of taking a disputed record.
 // - The migration source of the slot answers no merge. The product asks it only while more members are missing.
 //
-// check: -DLOSSES=2
+// check: -DLOSSES=3
 //
 // planted-bug: -DLOSSES=0 -DJOINING_SETS_NO_FENCE
 // planted-bug: -DLOSSES=0 -DCOPY_PASSES_FENCE
 // planted-bug: -DLOSSES=0 -DMERGE_PASSES_FENCE
 // planted-bug: -DLOSSES=0 -DIGNORE_JOINING_RECORD
-// planted-bug: -DLOSSES=2 -DIGNORE_JOINING_VOTE
+// planted-bug: -DLOSSES=2 -DFIVE_MUST_LACK
 
 #define MEMBERS 9
 #define FEW 2
@@ -53,14 +53,14 @@ hidden byte member_index;
 
 #define SEES_CONDITIONAL(n) (record[n] == CONDITIONAL || COUNT_VOTERS(== CONDITIONAL) > 0)
 
-#ifdef IGNORE_JOINING_VOTE
-#define JOINING_COUNT(n) 0
+#ifdef FIVE_MUST_LACK
+#define MIN_LACKING_COUNT READ_QUORUM
 #else
-#define JOINING_COUNT(n) (is_joining[MOVING] && COUNT_VOTERS(>= BASE) + 1 + FEW <= MEMBERS && SEES_CONDITIONAL(n))
+#define MIN_LACKING_COUNT (FEW + 1)
 #endif
 
 #define IS_ABANDONED(n) (COUNT_VOTERS(== PLAIN) <= FEW && (SEES_CONDITIONAL(n) || IS_FENCED(n)) && \
-  COUNT_VOTERS(!= PLAIN) + JOINING_COUNT(n) >= READ_QUORUM)
+  COUNT_VOTERS(!= PLAIN) >= MIN_LACKING_COUNT)
 
 inline run_member(n) {
   if

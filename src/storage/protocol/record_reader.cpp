@@ -215,11 +215,18 @@ class LookupRound {
     return request_.fence && count >= kCommitQuorum;
   }
 
-  // The newest record of a read quorum that excludes the holders of abandoned records, if there is such a quorum.
+  // Whether `candidate` was neither acknowledged nor read, if `other_count` replies have it or a lower record. That
+  // takes a commit quorum, or a read quorum of holders that await no confirmation.
+  [[nodiscard]] bool is_abandoned(const Candidate& candidate, std::size_t other_count) const {
+    return is_suspect(candidate) && other_count - candidate.holders.count() > kMaxFaultCount &&
+           other_count - (candidate.holders & ~candidate.unconfirmed_holders).count() >= kReadQuorum;
+  }
+
+  // The newest record that is not known to be abandoned.
   Candidate& select_candidate() {
     std::size_t other_count = reply_count_;
     Candidate* selected = &candidates_[newest_index_];
-    while (is_suspect(*selected) && other_count - selected->holders.count() >= kReadQuorum) {
+    while (is_abandoned(*selected, other_count)) {
       other_count -= selected->holders.count();
       selected =
           &*std::ranges::max_element(candidates_, {}, [bound = selected->record.get_rank()](const Candidate& other) {
@@ -297,7 +304,8 @@ class LookupRound {
   }
 
   [[nodiscard]] std::size_t get_required_vote_count() const {
-    const bool needs_no_more = reply_count_ == 0 || confirmed_index_ || options_.goal == LookupGoal::kVersion;
+    const bool needs_no_more = reply_count_ == 0 || confirmed_index_ || options_.goal == LookupGoal::kVersion ||
+                               is_abandoned(candidates_[newest_index_], reply_count_);
     const std::size_t quorum = needs_no_more ? kReadQuorum : candidates_[newest_index_].get_quorum();
     // The member of a moving slot may give the last vote of a write-back.
     const bool has_last_vote = moving_index_ && answered_[*moving_index_] && !shards_[*moving_index_];

@@ -6,6 +6,7 @@
 #include "net/rpc/call.h"
 #include "server/node/service/record_space.h"
 #include "storage/protocol/node_health.h"
+#include "storage/store/tail_stripe.h"
 
 namespace tierq {
 namespace {
@@ -50,6 +51,24 @@ const Record* find_newest(const auto& copies) {
   return std::ranges::max(
              copies, {}, [](const auto& copy) { return std::pair(copy.record->get_rank(), copy.record->is_confirmed); })
       .record;
+}
+
+std::size_t count_voting_holders(const auto& copies, Version version) {
+  return std::ranges::count_if(copies,
+                               [&](const auto& copy) { return copy.is_voter && copy.record->version == version; });
+}
+
+// A member that has restarted, or takes `record` from another, learns only here that a commit quorum may lack it.
+void mark_if_unfinished(const NodeState& node, const Membership& membership, std::string_view key, const Record& record,
+                        const auto& copies, std::size_t source_count) {
+  if (record.is_confirmed || record.version == Version{} || is_tail_stripe_key(key) ||
+      record.version.epoch < node.maps.get_map().tombstone_epoch ||
+      count_voting_holders(copies, record.version) >= std::min(source_count, kCommitQuorum) ||
+      node.unconfirmed_records.is_unconfirmed(key, record.version))
+    return;
+  const Result<Record> latest = node.records.get_latest_record(membership.membership_interval, key);
+  if (latest.ok() && latest->get_rank() <= record.get_rank())
+    node.unconfirmed_records.add_record(Bytes(key), record.get_rank());
 }
 
 void update_catch_up_state(Membership& membership, bool has_merged, TimePoint now) {
@@ -128,6 +147,22 @@ void GroupMerger::Answers::add_member(MemberState state, VotedEpochs epochs, boo
   sources.add_member(state);
   if (has_leased_predecessor) sources.mark_leased_predecessor(state);
   if (state == MemberState::kRestarted && epochs.min_write_epoch < tombstone_epoch) sources.mark_rolled_back();
+}
+
+// A represented slot counts as restarted, and lacks a record only if both its nodes do.
+GroupMerger::Answers::LackingCount GroupMerger::Answers::count_lacking_sources(const Copies& copies,
+                                                                               const Record& record) const {
+  std::size_t synced_count = sources.get_count(MemberState::kSynced);
+  std::size_t restarted_count = sources.get_count(MemberState::kRestarted);
+  bool is_slot_undecided = false;
+  for (const Copy& copy : copies) {
+    if (copy.record->get_rank() < record.get_rank()) continue;
+    if (copy.is_voter) --(copy.state == MemberState::kSynced ? synced_count : restarted_count);
+    is_slot_undecided = is_slot_undecided || (!copy.is_voter && first_represented_index);
+  }
+  if (is_slot_undecided) --restarted_count;
+  return {.total = synced_count + restarted_count,
+          .current = synced_count + restarted_count - std::min(restarted_count, kMaxFaultCount)};
 }
 
 std::size_t GroupMerger::Answers::count_opposing_sources(const Copies& copies, Version version) const {
@@ -380,6 +415,7 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
   for (auto& [node, reply] : deferred_replies) {
     if (!may_stop()) add_reply(node, std::move(reply));
   }
+  result.has_stopped_early = may_stop();
   membership.has_tracking_voters =
       result.replies.size() >= kReadQuorum - 1 && std::ranges::all_of(result.replies, &MergeReply::tracks_substitutes);
   if (!has_enough_sources()) co_await ask_migration_sources(request, joining_nodes, result);
@@ -395,11 +431,6 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
   if (own_state != MemberState::kSynced && sources.may_have_earlier_quorum())
     co_return absl::UnavailableError("earlier processes of the members may still serve reads");
   result.is_partial = sources.get_source_count() + joining_nodes.size() + lost_nodes.size() < kGroupSize;
-  const std::size_t moving_count = std::ranges::count_if(group.backfills, [&](const Backfill& backfill) {
-    return backfill.is_source_complete && std::ranges::count(joining_nodes, group.disks[backfill.slot].node) > 0;
-  });
-  result.needs_joining_vote = moving_count > 0 && !result.is_partial && !result.first_represented_index &&
-                              sources.get_source_count() + moving_count + kMaxFaultCount <= kGroupSize;
   if (own_state != MemberState::kJoining)
     result.voted_epochs.push_back(voted_epochs_.get_epochs(request.group, own_state));
   append_voted_epochs(result.replies, result.voted_epochs);
@@ -473,57 +504,47 @@ Task<Status> GroupMerger::store_records(const Membership& membership, RecordStor
   co_return absl::OkStatus();
 }
 
-// An acknowledged record is lacking on at most two members, and on those that were rolled back.
+// A record that was acknowledged or read is lacking on at most two members, and on those that were rolled back.
 Result<const Record*> GroupMerger::select_record(const Membership& membership, Answers& answers, std::string_view key,
-                                                 Copies copies) {
+                                                 const Copies& copies) {
   static const Record kAbsent;
+  const ClusterMap& map = node_.maps.get_map();
   const Record* highest = find_newest(copies);
   // A copy of one source's page leaves the records below a fence to the merge.
   if (answers.sources.get_source_count() == 0) {
-    const bool is_fenced = membership.has_set_fence &&
-                           node_.fences.get_fence(node_.maps.get_map(), Bytes(key), *highest) > highest->version;
+    const bool is_fenced =
+        membership.has_set_fence && node_.fences.get_fence(map, Bytes(key), *highest) > highest->version;
     return is_fenced ? &kAbsent : highest;
   }
-  const auto count_holders = [&](const Record& record) -> std::size_t {
-    return std::ranges::count_if(
-        copies, [&](const Copy& copy) { return copy.is_voter && copy.record->version == record.version; });
-  };
-  if (count_holders(*highest) > kMaxFaultCount) return highest;
-  Version highest_version;
-  for (const Copy& copy : copies) highest_version = std::max(highest_version, copy.record->version);
+  if (count_voting_holders(copies, highest->version) > kMaxFaultCount) return highest;
   const Result<Version> own_version = node_.records.get_latest_version(membership.membership_interval, key);
   if (!own_version.ok()) return own_version.status();
-  highest_version = std::max(highest_version, *own_version);
-  std::size_t other_count = answers.sources.get_source_count();
-  while (!copies.empty()) {
-    const Record* newest = find_newest(copies);
-    const std::size_t holder_count = count_holders(*newest);
+  Version highest_version = *own_version;
+  for (const Copy& copy : copies) highest_version = std::max(highest_version, copy.record->version);
+  for (Copies remaining = copies; !remaining.empty();) {
+    const Record* newest = find_newest(remaining);
+    const Version version = newest->version;
     // A fence keeps the member from taking a record. It is no reason to give one up.
-    const Version fence =
-        newest->version == *own_version ? Version{} : node_.fences.get_fence(node_.maps.get_map(), Bytes(key), *newest);
-    if (!may_be_abandoned(node_.maps.get_map(), key, *newest, holder_count, std::max(highest_version, fence)))
-      return newest;
-    other_count -= holder_count;
-    // A represented slot lacks a record only if both its nodes do. It is no holder, since a fence stops only its
-    // member.
-    const bool is_slot_undecided =
-        answers.first_represented_index && std::ranges::any_of(copies, [&](const Copy& copy) {
-          return !copy.is_voter && copy.record->version == newest->version;
-        });
-    // The joining member of a moving slot may be the seventh that fenced `newest` and stored the later write.
-    const std::size_t joining_count = answers.needs_joining_vote && highest_version > newest->version ? 1 : 0;
-    const bool lacks_quorum = other_count + joining_count < kReadQuorum + (is_slot_undecided ? 1 : 0);
+    const Version fence = version == *own_version ? Version{} : node_.fences.get_fence(map, Bytes(key), *newest);
+    const Version later_version = std::max(highest_version, fence);
+    if (!may_be_abandoned(map, key, *newest, count_voting_holders(copies, version), later_version)) return newest;
+    const Answers::LackingCount lacking = answers.count_lacking_sources(copies, *newest);
+    const bool is_unproven = lacking.current <= kMaxFaultCount;
     // No quorum has treated the record as outdated, and the sources that lack it may all have been rolled back.
-    const bool is_unopposed = std::max(highest_version, fence) <= newest->version &&
-                              answers.count_opposing_sources(copies, newest->version) <= kMaxFaultCount;
-    if (lacks_quorum || is_unopposed) {
-      if (!answers.is_partial) return lacks_quorum ? highest : newest;
+    const bool is_unopposed =
+        later_version <= version && answers.count_opposing_sources(remaining, version) <= kMaxFaultCount;
+    if (answers.is_partial &&
+        (is_unproven || is_unopposed || (answers.has_stopped_early && lacking.total < kReadQuorum))) {
       disputed_groups_.insert(membership.membership_interval.group);
       return absl::UnavailableError("too few members answered to tell whether a record is abandoned");
     }
+    // No further member can answer. Any three have a confirmed copy of an acknowledged write, and `newest` has none.
+    const bool undoes_confirmed_write = std::ranges::any_of(
+        remaining, [&](const Copy& copy) { return copy.record->is_confirmed && copy.record->version > version; });
+    if ((is_unproven && !undoes_confirmed_write) || is_unopposed) return newest;
     answers.settled_epoch = 0;
-    const auto holders = std::ranges::remove(copies, newest->version, [](Copy copy) { return copy.record->version; });
-    copies.erase(holders.begin(), holders.end());
+    const auto holders = std::ranges::remove(remaining, version, [](Copy copy) { return copy.record->version; });
+    remaining.erase(holders.begin(), holders.end());
   }
   return &kAbsent;
 }
@@ -589,6 +610,7 @@ Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& mem
     const Version own_version = candidate.own_rank.version;
     const Record merged = merge_copies(newest, candidate.copies);
     const bool is_equal = own_version == newest.version && candidate.own_location_count == merged.locations.size();
+    mark_if_unfinished(node_, membership, key, merged, candidate.copies, answers.sources.get_source_count());
     if (is_deleted ? own_version == Version{} : is_equal) continue;
     Result<Record> latest_record = node_.records.get_latest_record(membership.membership_interval, key);
     if (!latest_record.ok()) return latest_record.status();

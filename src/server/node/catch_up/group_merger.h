@@ -63,7 +63,7 @@ class GroupMerger {
     absl::InlinedVector<VotedEpochs, kGroupSize> voted_epochs;  // Of each source.
     bool is_partial = false;                                    // A member that is not lost has not answered.
     std::optional<std::size_t> first_represented_index;  // The later `replies` are for the slots of joining members.
-    bool needs_joining_vote = false;  // Two members are lost, and that of a moving slot is no source yet.
+    bool has_stopped_early = false;                      // The merge has not waited for every responsive member.
     TimePoint start_time;
     Epoch settled_epoch = 0;
     // From before the requests were sent: only then does the absence of a record mean that it was collected.
@@ -75,6 +75,13 @@ class GroupMerger {
 
     // Whether the key's tombstone has been purged, or is due for that.
     [[nodiscard]] bool is_deleted(const Copies& copies) const;
+
+    // The sources that lack `record` and every higher one, and how many of those cannot have been rolled back.
+    struct LackingCount {
+      std::size_t total = 0;
+      std::size_t current = 0;
+    };
+    [[nodiscard]] LackingCount count_lacking_sources(const Copies& copies, const Record& record) const;
 
     // The sources that lack `version`, and have voted since it became outdated.
     [[nodiscard]] std::size_t count_opposing_sources(const Copies& copies, Version version) const;
@@ -137,7 +144,7 @@ class GroupMerger {
 
   // The record that the member should have. `copies` are all that are known of `key`.
   Result<const Record*> select_record(const Membership& membership, Answers& answers, std::string_view key,
-                                      Copies copies);
+                                      const Copies& copies);
 
   // A member that has voted for a record can give it up only in a new epoch.
   void handle_abandoned_record(GroupId group, std::string_view key, Version version, TimePoint merge_time);

@@ -235,6 +235,12 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
         {.later_version = later_version, .is_evicted_ballot = later_version == node_.fences.get_evicted_ballot()});
     return;
   }
+  // The member's record may be abandoned for this write, and then stands for nothing.
+  if (!is_newer && !request.is_write_back && request.record.position && latest->version < request.record.version &&
+      node_.unconfirmed_records.is_unconfirmed(request.key, latest->version)) {
+    responder.send_error(absl::UnavailableError("the member has the unconfirmed record of an earlier write"));
+    return;
+  }
   if (is_newer && !request.record.position) claims_.record_plain_commit(request.key);
   // Later writes must stay above the replaced version, or they would look abandoned beside a member that still has it.
   if (is_newer && latest->version > request.record.version)

@@ -260,6 +260,104 @@ TEST_P(AbandonedRecordTest, SuspendsNoVoteUntilAConditionalWriteNeedsThat) {
   update_value(keys_[0], "new");
 }
 
+// Nodes 7 and 8 hold the abandoned records, and no member has had time to merge since the conditional writes.
+class DisputedRecordTest : public InterruptedWriteTest {
+ protected:
+  void SetUp() override {
+    InterruptedWriteTest::SetUp();
+    layout_ = {100, 4 * kKiB};
+    interrupt_writes(kHolder - 1);
+    for (const NodeId node : {7, 8}) cluster_->pause_process(get_node(node));
+    for (const Bytes& key : keys_) update_value(key, "new");
+  }
+
+  void kill_nodes_and_resume_holders(NodeId node_count) {
+    for (NodeId node = 0; node < node_count; ++node) kill_node(node);
+    for (const NodeId node : {7, 8}) cluster_->resume_process(get_node(node));
+  }
+
+  void expect_heads(const Bytes& expected) {
+    for (const Bytes& key : keys_)
+      EXPECT_EQ(run_task(get_objects().head_object(make_context(), key)).value_or(Record{}).metadata, expected) << key;
+  }
+};
+
+TEST_F(DisputedRecordTest, ConditionalWriteSurvivesThreeEmptiedDisks) {
+  kill_nodes_and_resume_holders(3);
+  for (NodeId node = 0; node < 3; ++node) restart_node(node, RestartDisk::kEmpty);
+  run_for(3 * config_.node.sweep_interval);
+  expect_heads("new");
+}
+
+TEST_F(DisputedRecordTest, ConditionalWriteSurvivesASalvageFromThreeMembers) {
+  kill_nodes_and_resume_holders(6);
+  for (NodeId node = 0; node < 6; ++node) restart_node(node, RestartDisk::kEmpty);
+  run_for(15s);
+  expect_heads("new");
+}
+
+TEST_F(DisputedRecordTest, KeyIsReadAndListedWhileFourOtherMembersAreDown) {
+  kill_nodes_and_resume_holders(4);
+  run_for(3s);
+  expect_heads("new");
+  expect_ok(run_task(get_objects().list_objects(make_context(), {"k0", "k1"}, 1)).status());
+}
+
+TEST_F(DisputedRecordTest, ReplacementVotesWhileTwoOtherMembersAreDown) {
+  kill_nodes_and_resume_holders(3);
+  restart_node(0, RestartDisk::kEmpty);
+  run_for(10s);
+  expect_heads("new");
+  for (const Bytes& key : keys_) expect_ok(put_value(key, "later"));
+}
+
+// Only five members would store the write, and a salvage could lose them all.
+TEST_F(DisputedRecordTest, HolderGivesNoVoteForAConditionalWriteThatItCannotStore) {
+  const ClusterMap map = fetch_map();
+  CommitRecord request{.key = make_tenant_key(tenant_, keys_[0]),
+                       .record = run_task(get_objects().head_object(make_context(), keys_[0])).value()};
+  request.group_epoch = map.get_group_epoch(KeyLocation(request.key, map.groups.size()).get_group());
+  kill_nodes_and_resume_holders(0);
+  expect_ok(call_node(0, request).status());
+  EXPECT_TRUE(absl::IsUnavailable(call_node(kHolder, request).status()));
+}
+
+// No later write is stored, and the replacement makes the records outdated.
+TEST_F(InterruptedWriteTest, FencedRecordDoesNotKeepAReplacementFromVoting) {
+  layout_ = {100, 4 * kKiB};
+  for (const Bytes& key : keys_) {
+    const CommitRecord commit = make_late_commit(key);
+    const ReadRecord fence{
+        .key = commit.key, .group_epoch = commit.group_epoch, .fence = start_write(0, key).value()->get_version()};
+    for (NodeId node = 0; node < 7; ++node) expect_ok(call_node(node, fence).status());
+    CommitRecord object_commit = commit;
+    object_commit.record.exists = true;
+    object_commit.record.layout = layout_;
+    deliver_commit(object_commit, 7);
+  }
+  for (NodeId node = 0; node < 3; ++node) kill_node(node);
+  restart_node(0, RestartDisk::kEmpty);
+  run_for(10s);
+  for (const Bytes& key : keys_) expect_ok(put_value(key, "later"));
+}
+
+// A read would otherwise return it from five members, and two that survive three losses could then be outvoted.
+TEST_F(InterruptedWriteTest, RestartedHolderStillAwaitsItsConfirmation) {
+  interrupt_writes();
+  restart_node(kHolder);
+  ReadRecord request{.key = make_tenant_key(tenant_, keys_[0])};
+  Result<ReadRecord::Reply> reply;
+  for (int attempt = 0; attempt < 1000 && !reply.ok(); ++attempt, run_for(10ms)) {
+    const ClusterMap map = fetch_map();
+    request.group_epoch = map.get_group_epoch(KeyLocation(request.key, map.groups.size()).get_group());
+    reply = call_node(kHolder, request);
+  }
+  EXPECT_EQ(reply.value().record.metadata, "interrupted");
+  EXPECT_TRUE(reply->is_unconfirmed);
+  run_for(5s);
+  EXPECT_TRUE(call_node(kHolder, request).value().record.is_confirmed);
+}
+
 class EvictedFenceTest : public InterruptedWriteTest {
  protected:
   // Fills the fence table of `node` with other keys, whose ballots are far above those of `keys_`.
