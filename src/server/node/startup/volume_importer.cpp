@@ -182,6 +182,14 @@ class VolumeImporter {
     }
   }
 
+  // Whether the unconfirmed `record` would replace a value that the cluster has served instead, or may have lost its
+  // shards. Only version 0.6.0 has acknowledged writes without confirming them on seven volumes.
+  [[nodiscard]] bool is_interrupted_write(const Record& record, const Lookup& lookup) const {
+    if (lookup.record.version > record.version) return true;
+    return stored_.map.has_format4() &&
+           (lookup.record.version != Version{} || record.version.epoch < get_map().min_write_epoch);
+  }
+
   Task<Status> import_record(const KeyedRecord& entry) {
     if (!is_importable(entry) || !tenants_.accept_key(entry.key)) co_return absl::OkStatus();
     const Result<Lookup> lookup = co_await look_up_record(maps_, entry.key, {.deadline = get_deadline()});
@@ -199,9 +207,12 @@ class VolumeImporter {
       }
     }
     // An interrupted write may lack its shards. A tail stripe has no confirmation, and replaces nothing.
-    if (!entry.record.is_confirmed && !is_tail_stripe_key(entry.key) && !options_.is_latest) {
-      ++result_.unconfirmed_record_count;
-      co_return absl::OkStatus();
+    if (!entry.record.is_confirmed && !is_tail_stripe_key(entry.key)) {
+      if (is_missing && is_interrupted_write(entry.record, *lookup)) co_return absl::OkStatus();
+      if (!options_.is_latest) {
+        ++result_.unconfirmed_record_count;
+        co_return absl::OkStatus();
+      }
     }
     const CommitRecord request{.key = entry.key,
                                .group_epoch = lookup->group_epoch,

@@ -10,8 +10,8 @@
 namespace tierq {
 
 struct ImportOptions {
-  // The operator states that no later state of the volume exists. Its unconfirmed records are then imported too, and it
-  // stands for its slot in each group that has no quorum.
+  // The operator states that no later state of the volume exists. It then stands for its slot in each group that has no
+  // quorum, and its unconfirmed records are imported too, unless they are known to be of interrupted writes.
   bool is_latest = false;
 
   // The operator states that these ids name the same tenants on the volume and in the cluster.

@@ -132,7 +132,13 @@ TEST_F(LateImportTest, RestoresTheTailStripesOfAnOverwriteButNotThoseOfADeletedO
   expect_clean(60s);
 }
 
-TEST_F(LateImportTest, FailsWhileTheCollectedTailStripesOfAnObjectHaveTombstones) {
+// Only an unconfirmed record in the format of version 0.6.0 may be of an acknowledged write.
+class UnconfirmedImportTest : public LateImportTest {
+ protected:
+  UnconfirmedImportTest() { config_.controller.initial_format_version = kPreviousFormatVersion; }
+};
+
+TEST_F(UnconfirmedImportTest, FailsWhileTheCollectedTailStripesOfAnObjectHaveTombstones) {
   constexpr Layout kLayout{.size = 30, .modeled_size = 3 * kStripeSize};
   std::vector<SimDisk> volumes = roll_back_cluster([&] { expect_ok(client_->write_key(0, kLayout)); }, 2ms);
   for (SimDisk& volume : volumes)

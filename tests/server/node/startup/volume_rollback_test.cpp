@@ -234,7 +234,32 @@ TEST_F(VolumeImportTest, RestoresConfirmedRecordsThatAllMembersLackAndKeepsLater
   EXPECT_EQ(repetition.record_count + repetition.shard_count, 0);
 }
 
+// Each write has reached only the imported volume, and the cluster has served the earlier value since.
+TEST_F(VolumeImportTest, TakesNoInterruptedWriteFromTheLatestVolume) {
+  start_nodes(kGroupSize);
+  const ClusterMap map = fetch_map();
+  for (const std::uint32_t index : {0, 1}) {
+    const Bytes key = make_tenant_key(tenant_, campaign::RegisterClient::get_key_name(index));
+    const CommitRecord request{
+        .key = key,
+        .group_epoch = map.get_group_epoch(KeyLocation(key, map.groups.size()).get_group()),
+        .record = {.version = {.epoch = map.epoch, .counter = 1000}, .exists = index == 0, .layout = {100, 512 * kKiB}},
+        .needs_confirmation = true};
+    expect_ok(call_node(0, request).status());
+  }
+  kill_node(0);
+  const SimDisk volume = cluster_->get_node_disk(0);
+  restart_node(0, RestartDisk::kEmpty);
+  expect_whole();
+  EXPECT_EQ(import_volume(volume).value().unconfirmed_record_count, 0);
+  const ImportResult result = campaign::OperatorMistakes(*cluster_).import_volume(volume, {.is_latest = true}).value();
+  EXPECT_TRUE(result.is_complete());
+  EXPECT_EQ(result.record_count, 0);
+  read_all_keys();
+}
+
 TEST_F(VolumeImportTest, TakesUnconfirmedRecordsOnlyFromTheLatestVolumes) {
+  config_.controller.initial_format_version = kPreviousFormatVersion;
   std::vector<SimDisk> volumes = roll_back_all_volumes(2ms);
   for (SimDisk& volume : volumes) clear_confirmations(cluster_->get_simulator(), volume);
   EXPECT_GT(import_volume(volumes[0]).value().unconfirmed_record_count, 0);
