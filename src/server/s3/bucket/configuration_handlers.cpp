@@ -21,6 +21,14 @@ constexpr ConfigurationType kLifecycleType{
 constexpr ConfigurationType kCorsType{ConfigurationKind::kCors, "CORS rules", {404, "NoSuchCORSConfiguration"}, true};
 constexpr ConfigurationType kAclType{ConfigurationKind::kAcl, "public-read ACL", {}, true};
 
+// An interrupted DeleteBucket must not apply after the write, and erase the configuration with the bucket.
+Task<Result<Bytes>> retain_configuration_key(Operation& operation, ConfigurationKind kind) {
+  const std::string& name = operation.get_name().bucket;
+  const Result<Duration> creation_time = co_await operation.buckets.retain_bucket_after_deletion(operation.store, name);
+  if (!creation_time.ok()) co_return creation_time.status();
+  co_return make_configuration_key({kind, name, *creation_time});
+}
+
 Task<Result<Bytes>> find_configuration_key(Operation& operation, ConfigurationKind kind) {
   const std::string& name = operation.get_name().bucket;
   const Result<BucketIdentity> bucket = co_await operation.buckets.find_bucket(operation.store, name);
@@ -35,7 +43,7 @@ Task<Status> write_configuration(Operation& operation, ConfigurationType type, B
     co_return make_error(kInvalidRequest, fmt::format("the {} take {} bytes; the limit is {}", type.name, value.size(),
                                                       kMaxConfigurationSize));
   }
-  const Result<Bytes> key = co_await find_configuration_key(operation, type.kind);
+  const Result<Bytes> key = co_await retain_configuration_key(operation, type.kind);
   if (!key.ok()) co_return key.status();
   if (value.empty()) {
     // Also before the finalization, of which another gateway may know already. Version 0.6.0 accepts any tombstone.

@@ -8,6 +8,7 @@ namespace {
 
 // A record names the shards of its own version, so other metadata needs a new write of the key's content. That of a
 // multipart object is only its manifest. Fails with kAlreadyExists or kAborted if another write replaces the object.
+// Equal tags are written too, because only a new version ends an earlier change that is still pending.
 Task<Status> try_replace_tags(Operation& operation, const TagSet& tags) {
   TenantStore& store = operation.store;
   const Bytes key = make_object_key(operation.get_name());
@@ -16,10 +17,6 @@ Task<Status> try_replace_tags(Operation& operation, const TagSet& tags) {
   const std::shared_ptr<ObjectReader> reader = std::move(*opened);
   Result<ObjectMetadata> metadata = decode_stored<ObjectMetadata>(reader->get_record().metadata);
   if (!metadata.ok()) co_return metadata.status();
-  // The lookup was free, and the request must have a price.
-  if (encode_stored(get_object_tags(metadata->fields)) == encode_stored(tags))
-    co_return co_await operation.translate_lookup_error((co_await store.head_object(key)).status(),
-                                                        operation.get_name());
   set_object_tags(metadata->fields, tags);
   // A completion in progress would take this write for a later completion, and drop its own manifest.
   std::erase_if(metadata->fields, [](const Parameter& field) { return field.name == kUnconditionalField; });

@@ -80,7 +80,8 @@ Task<Status> prepare_delete(Operation& operation, const ObjectName& name, const 
                                                           : status;
 }
 
-// Succeeds also if the key does not exist. The bucket is checked after the read, so the version belongs to it.
+// The bucket is checked after the read, so the version belongs to it. As in Amazon S3, a missing key fails only a
+// condition on the ETag. Otherwise it gets a tombstone, which ends an earlier creation that is still pending.
 Task<Status> delete_matching_key(Operation& operation, ObjectName name, DeleteConditions conditions,
                                  Duration bucket_creation_time) {
   ConflictBackoff backoff(operation.store.get_runtime());
@@ -88,12 +89,17 @@ Task<Status> delete_matching_key(Operation& operation, ObjectName name, DeleteCo
     const Result<Record> record = co_await operation.store.head_object(make_object_key(name));
     if (!record.ok() && !absl::IsNotFound(record.status())) co_return record.status();
     Status status = co_await check_same_bucket(operation, bucket_creation_time, /*has_begun_commit=*/false);
-    if (!status.ok() || !record.ok()) co_return status;
-    const Result<ObjectMetadata> metadata = decode_stored<ObjectMetadata>(record->metadata);
-    if (!metadata.ok()) co_return metadata.status();
-    if (!conditions.matches_object(*metadata))
-      co_return make_error(kPreconditionFailed, "the object has another ETag, size or modification time");
-    status = co_await operation.collector.delete_object_version(operation.store, name, *record);
+    if (!status.ok()) co_return status;
+    if (record.ok()) {
+      const Result<ObjectMetadata> metadata = decode_stored<ObjectMetadata>(record->metadata);
+      if (!metadata.ok()) co_return metadata.status();
+      if (!conditions.matches_object(*metadata))
+        co_return make_error(kPreconditionFailed, "the object has another ETag, size or modification time");
+      status = co_await operation.collector.delete_object_version(operation.store, name, *record);
+    } else {
+      if (conditions.etags) co_return make_error(kNoSuchKey, "the delete requires an ETag, but the key does not exist");
+      status = co_await operation.store.delete_object(make_object_key(name), Version{});
+    }
     if (!absl::IsAlreadyExists(status)) co_return status;
     if (status = co_await backoff.wait_for_retry(); !status.ok()) co_return status;
   }
@@ -279,7 +285,8 @@ Task<Result<Response>> delete_objects(Operation& operation) {
     }
     const Status status = co_await deletes.take_result();
     if ((is_busy(status) || is_missing_bucket_error(status)) && &entry == &request->entries.front()) co_return status;
-    const bool is_served = status.ok() || describe_error(status).code == kPreconditionFailed.code;
+    const bool is_served = status.ok() || describe_error(status).code == kPreconditionFailed.code ||
+                           describe_error(status).code == kNoSuchKey.code;
     charged = charged || is_served;
     if (charged && !operation.store.has_client_deadline()) operation.heartbeat.start_sending();
     if (is_served) success_time = runtime.now();

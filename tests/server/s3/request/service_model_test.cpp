@@ -177,7 +177,9 @@ TEST_F(ConditionalDeleteTest, DeletesOnlyAMatchingObject) {
   }
   EXPECT_EQ(get_outcome({"DELETE", "/bucket/key", "", {{"x-amz-if-match-size", "-1"}}}), "InvalidArgument");
   EXPECT_EQ(get_outcome({"DELETE", "/bucket/key", "", matching}), "204");
-  EXPECT_EQ(get_outcome({"DELETE", "/bucket/key", "", matching}), "204");
+  EXPECT_EQ(get_outcome({"DELETE", "/bucket/key", "", matching}), "NoSuchKey");
+  EXPECT_EQ(get_outcome({"DELETE", "/bucket/key", "", {{"if-match", "*"}}}), "NoSuchKey");
+  EXPECT_EQ(get_outcome({"DELETE", "/bucket/key", "", {{"x-amz-if-match-size", "4"}}}), "204");
   simulator.run_for(2min);
   EXPECT_EQ(count_keys("o") + count_keys("p"), 0);
 }
@@ -189,6 +191,14 @@ TEST_F(ConditionalDeleteTest, DeleteObjectsJudgesEachKey) {
                                 "<Object><Key>b</Key><Size>4</Size></Object></Delete>"});
   EXPECT_EQ(reply.get_value("//Error[Key='a']/Code"), "PreconditionFailed");
   EXPECT_EQ(run_call({"GET", "/bucket"}).get_values("//Key"), std::vector<std::string>{"a"});
+}
+
+TEST_F(ConditionalDeleteTest, DeleteObjectsReportsAMissingKeyOnlyForAnETag) {
+  const Reply reply = run_call({"POST", "/bucket?delete=",
+                                "<Delete><Object><Key>a</Key><ETag>*</ETag></Object>"
+                                "<Object><Key>b</Key><Size>4</Size></Object></Delete>"});
+  EXPECT_EQ(reply.get_value("//Error[Key='a']/Code"), "NoSuchKey");
+  EXPECT_EQ(reply.get_value("//Deleted/Key"), "b");
 }
 
 TEST_F(ConditionalDeleteTest, NeverDeletesAnObjectThatReplacesTheMatchingOne) {
