@@ -58,6 +58,7 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
                                     const Record& previous, const Record& record) {
     inventory_.stage_dirty_key(batch, membership_interval, key, previous, record);
     collection_index_.stage_change(batch, records_.get_stored_interval(membership_interval), key, previous, record);
+    pending_proposals_.stage_record(batch, key, record);
     usage_service_.log_change(membership_interval, key, previous, record);
   };
   records_.set_handlers(
@@ -65,7 +66,10 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
   environment_.server.register_handler<WriteNotice>([this](WriteNotice notice, auto responder) {
     for (Release& release : notice.releases) collector_.enqueue_release(std::move(release));
     for (const GroupId group : notice.stale_groups) memberships_.request_merge(group);
-    for (const auto& [key, version] : notice.confirmations) unconfirmed_records_.confirm_record(key, version);
+    for (const auto& [key, version] : notice.confirmations) {
+      unconfirmed_records_.confirm_record(key, version);
+      pending_proposals_.confirm_commit(key, version);
+    }
     unlist_deleted_keys(state_, notice.deletions);
     responder.send_reply({});
   });

@@ -15,6 +15,7 @@
 #include "server/node/repair/repairer.h"
 #include "server/node/scrub/scrubber.h"
 #include "server/node/service/import_service.h"
+#include "server/node/service/pending_proposals.h"
 #include "server/node/service/record_service.h"
 #include "server/node/service/shard_service.h"
 #include "server/node/usage/usage_keeper.h"
@@ -104,6 +105,7 @@ class NodeServices {
   SubstituteTracker substitutes_{state_, environment_.server, [this] { sweeper_.request_required_merges(); }};
   TailStripeCollector tail_stripe_collector_{state_};
   CollectionIndex collection_index_{state_.runtime, storage_, environment_.server};
+  PendingProposals pending_proposals_{state_};
   UsageService usage_service_{state_, environment_.server};
   UsageKeeper usage_keeper_{state_.config.id, state_.maps, usage_service_};
   VolumeChanger volume_changer_{

@@ -50,6 +50,9 @@ class ConditionalWriter::Proposer {
     if (holds_key_) writer_.proposing_keys_.erase(key_);
   }
 
+  // The ballots then commit only a proposal that they find, and end with a conflict once none is pending.
+  void withhold_record() { is_record_withheld_ = true; }
+
   Task<Status> run_ballots() {
     std::optional<Backoff> backoff(std::in_place, runtime_, deadline_);
     Duration read_duration{};
@@ -156,6 +159,7 @@ class ConditionalWriter::Proposer {
 
     Result<bool> is_pending = check_pending(proposal->record, *lookup, tombstone_epoch);
     if (!is_pending.ok()) co_return is_pending.status();
+    if (is_record_withheld_ && !*is_pending) co_return make_conflict_status();
     // Repair knows only committed versions, so a proposal whose writer has crashed may have lost shards.
     Record other = proposal->record;
     RedundancyCheck other_check(writer_.restorer_, key_, other);
@@ -166,6 +170,7 @@ class ConditionalWriter::Proposer {
       proposal->record = other;
     }
     if (!*is_pending) {
+      if (is_record_withheld_) co_return absl::UnavailableError("the shards of the proposal cannot be restored");
       if (!lookup->is_fenced) co_return co_await finish_plain_write(*ballot, *proposal);
       fence_ = fence;
       proposal->replace_record(record_, current);
@@ -342,6 +347,7 @@ class ConditionalWriter::Proposer {
   bool has_postponed_ballot_ = false;  // The last attempt followed a wait for `next_ballot_time_`.
   Fence fence_;                        // Of the ballot in which `record_` last replaced another proposal.
   const char* failure_ = "other conditional writes of the key kept preempting this one";
+  bool is_record_withheld_ = false;
   bool holds_key_ = false;     // Owns the entry of `key_` in `proposing_keys_`.
   bool was_proposed_ = false;  // Another proposer may then commit `record_`.
 };
@@ -382,6 +388,17 @@ Record ConditionalWriter::make_successor(const Lookup& base) const {
   if (base.record.is_tombstone()) version.epoch = base.highest_version.epoch;
   version.epoch = std::max(version.epoch, base.map_epoch);
   return {.version = version, .position = position};
+}
+
+Task<Status> ConditionalWriter::finish_proposal(const Bytes& key, Rank proposed, TimePoint deadline) {
+  const Result<Lookup> base = co_await look_up_record(maps_, key, {.deadline = deadline});
+  if (!base.ok()) co_return base.status();
+  if (base->record.get_rank().position >= proposed.position) co_return absl::OkStatus();
+  const Record record{.version = records_.make_version(proposed.version), .position = proposed.position};
+  Proposer proposer(*this, key, record, base->record, deadline, nullptr);
+  proposer.withhold_record();
+  const Status status = co_await proposer.run_ballots();
+  co_return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
 }
 
 Task<Status> ConditionalWriter::commit_record(const Bytes& key, const Record& record, const Record& base,

@@ -35,6 +35,10 @@ class ConditionalWriter {
   Task<Status> commit_record(const Bytes& key, const Record& record, const Record& base, TimePoint deadline,
                              const ShardRestorer* restore_shards = nullptr);
 
+  // Commits the stored proposal of `key` in place of its writer, unless the key has reached the position of `proposed`.
+  // After a success, that proposal is no longer pending. `key` must outlive the task.
+  Task<Status> finish_proposal(const Bytes& key, Rank proposed, TimePoint deadline);
+
  private:
   class Proposer;
 

@@ -1,6 +1,7 @@
 #include "storage/protocol/notice_sender.h"
 
 #include "net/rpc/call.h"
+#include "storage/protocol/consensus_key.h"
 #include "storage/store/key_location.h"
 
 namespace tierq {
@@ -56,6 +57,14 @@ void NoticeSender::confirm_commit(const Bytes& key, const Record& record) {
     if (notice.confirmations.size() >= kMaxReleaseCount) continue;
     notice.confirmations.push_back({key, record.version});
     if (!record.exists) notice.deletions.push_back({key, record.version});
+  }
+}
+
+void NoticeSender::confirm_proposal(const Bytes& key, Version version) {
+  const ClusterMap& map = maps_.get_map();
+  for (const DiskId disk : map.groups[KeyLocation(make_proposal_key(key), map.groups.size()).get_group()].disks) {
+    std::vector<Confirmation>& confirmations = schedule_notice(disk.node).confirmations;
+    if (confirmations.size() < kMaxReleaseCount) confirmations.push_back({key, version});
   }
 }
 

@@ -23,6 +23,9 @@ class NoticeSender {
   // Tells the members that a commit quorum holds `record`. The notices may be dropped.
   void confirm_commit(const Bytes& key, const Record& record);
 
+  // Tells the members that store the proposals of `key` the same.
+  void confirm_proposal(const Bytes& key, Version version);
+
   // Tells `node` that it missed a commit in `group`. Retries for as long as it is a member.
   void report_stale_group(NodeId node, GroupId group) { schedule_notice(node).stale_groups.insert(group); }
 

@@ -102,6 +102,7 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
   if (commit.round) tasks_.spawn(watch_remaining_members(std::move(commit.round), group));
   if (!is_committed) co_return status;
   notices_.release_shards(key, record, previous);
+  if (record.position) notices_.confirm_proposal(key, record.version);
   // A node of 0.6.0 ignores the confirmation in a record.
   const bool needs_notice = !is_object || !status.ok() || !maps_.get_map().has_format4();
   if (!is_tail_stripe_key(key) && (needs_notice || !record.exists)) notices_.confirm_commit(key, record);

@@ -112,6 +112,12 @@ class AcknowledgementTest : public ClusterFixture {
     cluster_->isolate_process(cluster_->get_gateway_process(0));
   }
 
+  // The nodes then leave the proposal of `writer` pending, as those of version 0.7.0 do.
+  void erase_proposal_reminders(const ObjectWriter& writer) {
+    const WriteNotice notice{.confirmations = {{make_tenant_key(tenant_, "object"), writer.get_version()}}};
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) expect_ok(call_node(node, notice).status());
+  }
+
   std::optional<Status> outcome_;
 };
 
@@ -294,6 +300,7 @@ TEST_F(AcknowledgementTest, AProposalWhoseShardsWereLostDoesNotBlockItsKey) {
   const auto members = find_head_members();
   const auto writer = write_stripes("object", 1, Version{});
   interrupt_conditional_write(*writer);
+  erase_proposal_reminders(*writer);
   ASSERT_FALSE(wait_for_commit().ok());
   for (std::size_t index = 0; index < 4; ++index) {
     restart_node(members[index], RestartDisk::kEmpty);
@@ -307,6 +314,7 @@ TEST_F(AcknowledgementTest, AnExpiredProposalDoesNotBlockItsKeyWhileAMemberIsDow
   start_cluster();
   const auto writer = write_stripes("object", 1, Version{});
   interrupt_conditional_write(*writer);
+  erase_proposal_reminders(*writer);
   kill_node(find_head_members()[0]);
   ASSERT_FALSE(wait_for_commit().ok());
   run_for(20s);

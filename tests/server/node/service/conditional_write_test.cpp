@@ -333,7 +333,8 @@ TEST_F(KnownIssueConditionalWrite, AWriteLearnsItsOutcomeAfterManyLaterOnes) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unknown_count, 0), "unknown_count");
 }
 
-TEST_F(KnownIssueConditionalWrite, ADistantWriterSucceedsWhileSlotsMove) {
+// The members commit a proposal whose writer is too slow to do that within one group epoch.
+TEST_F(ConditionalWriteTest, ADistantWriterSucceedsWhileSlotsMove) {
   config_.node_count = 12;
   config_.node.disk_count = 1;
   config_.controller.groups_per_disk = 1;
@@ -354,8 +355,7 @@ TEST_F(KnownIssueConditionalWrite, ADistantWriterSucceedsWhileSlotsMove) {
     expect_ok(run_task(write_value("a", std::nullopt)));
     status = run_task(write_value("b", read_version()));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()) << status, "status");
-  EXPECT_FALSE(absl::IsAlreadyExists(status));
+  expect_ok(status);
 }
 
 }  // namespace
