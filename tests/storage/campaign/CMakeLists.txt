@@ -2,7 +2,8 @@ add_library(tierq_campaign STATIC campaign.cpp register_client.cpp storage_audit
             operator_mistakes.cpp node_retirement.cpp fork_campaign.cpp conditional_client.cpp disk_inspector.cpp
             durability_checker.cpp gateway_faults.cpp outage_campaign.cpp retrying_client.cpp s3_connection.cpp
             partition_campaign.cpp
-            race_campaign.cpp availability_campaign.cpp partial_faults.cpp quota_campaign.cpp part_campaign.cpp
+            interruption_campaign.cpp race_campaign.cpp
+            availability_campaign.cpp partial_faults.cpp quota_campaign.cpp part_campaign.cpp
             volume_campaign.cpp rack_campaign.cpp zone_campaign.cpp reboot_campaign.cpp configuration_campaign.cpp
             key_campaign.cpp)
 target_include_directories(tierq_campaign PUBLIC ${PROJECT_SOURCE_DIR}/tests)
@@ -48,7 +49,7 @@ foreach(seed RANGE 1 8)
                        PROPERTIES LABELS campaign)
 endforeach()
 
-foreach(part quotas parts garbage partitions)
+foreach(part quotas parts garbage partitions interruptions)
   add_test(NAME FaultCampaign.${part} COMMAND fault_campaign --count 16 --part ${part})
   set_tests_properties(FaultCampaign.${part} PROPERTIES LABELS campaign)
 endforeach()

@@ -54,6 +54,11 @@ CampaignResult run_reboot_campaign(std::uint64_t seed);
 // No write may replace an acknowledged one that started after it had stopped.
 CampaignResult run_race_campaign(std::uint64_t seed);
 
+// Crashes a gateway during plain and conditional writes, and writes their keys again. Then a zone, the holders, or two
+// nodes beside a returning member are lost. Writes must resume, no acknowledged write may be undone, and no interrupted
+// one may take effect later, through an import or another conditional write.
+CampaignResult run_interruption_campaign(std::uint64_t seed);
+
 // Gives two nodes a hung or slow device, cut links or a stop, before, during or after an expansion or a drain. Every
 // request must succeed, and repair must end while the faults last.
 CampaignResult run_availability_campaign(std::uint64_t seed);

@@ -31,9 +31,9 @@ int main(int argc, char** argv) {
   app.add_option("--first-seed", first_seed, "The first seed");
   app.add_option("--count", seed_count, "The number of consecutive seeds");
   app.add_option("--part", part, "The simulation to run for each seed")
-      ->check(CLI::IsMember({"all", "faults", "devices", "logs", "splits", "outages", "racks", "zones", "reboots",
-                             "races", "availability", "partitions", "forks", "quotas", "parts", "garbage", "volumes",
-                             "configurations", "keys"}));
+      ->check(CLI::IsMember({"all",    "faults",  "devices", "logs",          "splits",         "outages",    "racks",
+                             "zones",  "reboots", "races",   "interruptions", "availability",   "partitions", "forks",
+                             "quotas", "parts",   "garbage", "volumes",       "configurations", "keys"}));
   CLI11_PARSE(app, argc, argv);
 
   bool has_failed = false;
@@ -50,6 +50,7 @@ int main(int argc, char** argv) {
     run_part("zones", tierq::campaign::run_zone_campaign);
     run_part("reboots", tierq::campaign::run_reboot_campaign);
     run_part("races", tierq::campaign::run_race_campaign);
+    run_part("interruptions", tierq::campaign::run_interruption_campaign);
     run_part("availability", tierq::campaign::run_availability_campaign);
     run_part("partitions", tierq::campaign::run_partition_campaign);
     run_part("quotas", tierq::campaign::run_quota_campaign);
