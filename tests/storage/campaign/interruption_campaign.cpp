@@ -129,12 +129,13 @@ class InterruptionRun {
   void interrupt_writes() {
     SimProcess& gateway = cluster_.get_gateway_process(kCrashingGateway);
     holders_ = random_.draw_bool(0.8) ? std::vector<NodeId>{0, 3} : std::vector<NodeId>{0};
-    const TimePoint cut_time = simulator_.now() + 500ms;
+    // After a longer wait, a writer would ask all nodes for their disks before its commit.
+    const TimePoint cut_time = simulator_.now() + 150ms;
     gateway.set_link_fault({.round_trip = 10ms});
     for (std::size_t key = 0; key < kKeyCount; ++key) {
       const bool is_conditional = random_.draw_bool(0.3);
       gateway.spawn(write_until_crash(key, is_conditional,
-                                      is_conditional ? cut_time - random_.draw_duration(0ms, 120ms) : cut_time + 1ms));
+                                      is_conditional ? cut_time - random_.draw_duration(0ms, 100ms) : cut_time + 1ms));
     }
     simulator_.run_for(cut_time - simulator_.now());
     for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
