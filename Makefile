@@ -54,7 +54,7 @@ test-rates: all
 	/usr/bin/python3 -B tests/independent/audit.py local --tierq build/bin/tierq --schedule slow-disks
 
 # A rolling upgrade from the previous release, and a return to it. CI does not run it, because it builds that release.
-PREVIOUS_COMMIT := 4806fed6
+PREVIOUS_COMMIT := abdb1ea4
 PREVIOUS_PROGRAM := build/$(PREVIOUS_COMMIT)/build/bin/tierq
 
 test-upgrade: all $(PREVIOUS_PROGRAM)

@@ -7,6 +7,7 @@
 #include "control/client/upgrade_messages.h"
 #include "net/rpc/call.h"
 #include "scheduling/registry/policies.h"
+#include "server/controller/log/replicated_log.h"
 #include "storage/protocol/messages.h"
 #include "storage/store/node_metadata.h"
 
@@ -25,9 +26,9 @@ struct TruncatedRequest {
 
 class FinalizationTest : public testing::Test {
  protected:
-  void start_cluster() {
-    cluster_.emplace(
-        SimClusterConfig{.node_count = 9, .controller = {.initial_format_version = kPreviousFormatVersion}}, *policy_);
+  void start_cluster(std::uint32_t format_version = kPreviousFormatVersion) {
+    cluster_.emplace(SimClusterConfig{.node_count = 9, .controller = {.initial_format_version = format_version}},
+                     *policy_);
     earlier_client_.emplace(get_simulator().get_supervisor(), cluster_->get_access().cluster_secret);
     earlier_client_->set_release_number(0);
     ASSERT_TRUE(cluster_->start(10s).ok());
@@ -118,6 +119,32 @@ TEST_F(FinalizationTest, AProcessWithTheFinalizedMapTakesNoReplyFromThePreviousR
   ASSERT_TRUE(finalize_upgrade().ok());
   get_simulator().run_for(1s);
   EXPECT_THAT(get_message(call_server()), HasSubstr("runs an earlier release"));
+}
+
+TEST_F(FinalizationTest, AClusterOfFormat4AcceptsRelease7UntilItIsFinalized) {
+  start_cluster(kAddedFieldsFormatVersion);
+  const auto read_head_format = [&] {
+    const Bytes key = ControllerConfig().key_prefix + "head";
+    return wire::decode<LogHead>(cluster_->get_consensus().get_entries().at(key).value)
+        .value_or(LogHead{0})
+        .format_version;
+  };
+  EXPECT_EQ(call_as_earlier_release(cluster_->get_node_address(0), ProbeDisks{}), kFinalizedReleaseError);
+  earlier_client_.emplace(get_simulator().get_supervisor(), cluster_->get_access().cluster_secret);
+  earlier_client_->set_release_number(7);
+  EXPECT_EQ(call_as_earlier_release(cluster_->get_node_address(0), ProbeDisks{}), "");
+  EXPECT_EQ(call_as_earlier_release(get_leader().get_address(), control::WatchMap{.requires_groups = true}), "");
+  EXPECT_THAT(get_message(finalize_upgrade()), HasSubstr("runs 0.7.0"));
+  EXPECT_EQ(read_format_version(0), 5);
+  EXPECT_EQ(read_head_format(), 1);
+
+  get_simulator().run_for(5s);
+  ASSERT_TRUE(finalize_upgrade().ok());
+  get_simulator().run_for(2s);
+  EXPECT_EQ(call_as_earlier_release(cluster_->get_node_address(0), ProbeDisks{}), kFinalizedReleaseError);
+  EXPECT_EQ(call_as_earlier_release(get_leader().get_address(), control::FindLeader{}), kFinalizedReleaseError);
+  EXPECT_EQ(read_format_version(0), 6);
+  EXPECT_EQ(read_head_format(), 2);
 }
 
 TEST_F(FinalizationTest, RefusesReleasesBeforeThePreviousOneAtAnyTime) {

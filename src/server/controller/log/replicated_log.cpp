@@ -13,6 +13,8 @@
 namespace tierq {
 namespace {
 
+constexpr std::uint32_t kFinalizedHeadFormatVersion = 2;
+
 constexpr std::size_t kChunkSize = 256 * kKiB;
 constexpr std::size_t kChunksPerRead = 2;
 
@@ -145,7 +147,7 @@ Task<Status> ReplicatedLog::catch_up() {
   const Result<KeyValue> stored = co_await read_head();
   if (!stored.ok()) co_return stored.status();
   std::optional<LogHead> head = wire::decode<LogHead>(stored->value);
-  if (!head || head->format_version != LogHead{}.format_version) {
+  if (!head || head->format_version < LogHead{}.format_version || head->format_version > kFinalizedHeadFormatVersion) {
     co_return report_damage(head_key_, "is malformed or has an unknown format version");
   }
   if (const Status status = co_await verify_last_entry(*head); !status.ok()) co_return status;
@@ -195,6 +197,7 @@ Task<Status> ReplicatedLog::apply_next_blob() {
 }
 
 Task<bool> ReplicatedLog::commit_head(LogHead head, Transaction transaction) {
+  if (sink_.is_upgrade_finalized()) head.format_version = kFinalizedHeadFormatVersion;
   head.writer_id = writer_id_;
   head.transaction_count = head_.transaction_count + 1;
   const Bytes value = wire::encode(head);

@@ -32,6 +32,9 @@ class LogSink {
 
   // Returns to the state before the first entry.
   virtual void reset_state() = 0;
+
+  // If true, the head gets a format that earlier releases refuse, so that none of their controllers can lead.
+  [[nodiscard]] virtual bool is_upgrade_finalized() const { return false; }
 };
 
 // A log of entries of any size in the consensus store, with snapshots, that only its last claimant can write. Use it
