@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "runtime/storage_keys.h"
+#include "storage/store/key_kind.h"
 #include "storage/store/tail_stripe.h"
 
 namespace tierq {
@@ -78,7 +79,8 @@ std::vector<Bytes> RecordStore::Batch::list_keys() const {
 
 Status RecordStore::load_usage() {
   is_usage_exact_ = usage_.load_counters(storage_, layout_.get_split_count());
-  if (is_usage_exact_) return absl::OkStatus();
+  if (is_usage_exact_ && (UsageCounters::has_current_format(storage_) || migrate_usage().ok())) return absl::OkStatus();
+  usage_ = {};
   WriteBatch batch;
   const auto flush_batch = [&] { storage_.write(std::exchange(batch, {}), [](const Status& /*status*/) {}); };
   UsageCounters::stage_invalidation(batch);
@@ -96,6 +98,26 @@ Status RecordStore::load_usage() {
   if (is_usage_exact_) usage_.stage_all(batch, layout_.get_split_count());
   flush_batch();
   return status;
+}
+
+// Proposals are tombstones, so the queue lists them without a scan of all records.
+Status RecordStore::migrate_usage() {
+  const Bytes prefix = make_storage_key(KeySpace::kTombstoneQueue);
+  Status status;
+  status.Update(storage_.scan(prefix, get_prefix_end(prefix), [&](std::string_view key, auto /*value*/) {
+    const MembershipInterval stored_interval = consume_stored_interval(key);
+    key.remove_prefix(sizeof(Epoch));
+    if (get_key_kind(key) != KeyKind::kConfigurationOrConsensus) return true;
+    const Result<Record> record = get_record(stored_interval, key);
+    if (record.ok()) usage_.uncount_false_credit(find_key_interval(layout_, stored_interval, key), key, *record);
+    status.Update(record.status());
+    return record.ok();
+  }));
+  if (!status.ok()) return status;
+  WriteBatch batch;
+  usage_.stage_all(batch, layout_.get_split_count());
+  storage_.write(std::move(batch), [](const Status& /*status*/) {});
+  return absl::OkStatus();
 }
 
 void RecordStore::Recount::count_record(MembershipInterval stored_interval, std::string_view key, const Record& record,
@@ -259,8 +281,10 @@ Status RecordStore::scan_keys(std::string_view begin, std::string_view end,
                        [&](std::string_view key, std::string_view /*value*/) { return visitor(key.substr(1)); });
 }
 
+Bytes RecordStore::make_listing_key(std::string_view key) { return make_storage_key(KeySpace::kKeyIndex, key); }
+
 bool RecordStore::is_unlisted(std::string_view key) {
-  const auto value = storage_.get(make_storage_key(KeySpace::kKeyIndex, key));
+  const auto value = storage_.get(make_listing_key(key));
   return value.ok() && !value->has_value();
 }
 
@@ -284,7 +308,7 @@ void RecordStore::stage_record(Batch& batch, MembershipInterval membership_inter
   const Record previous = track_mutation(batch, {membership_interval, Bytes(key)}, record, is_new_key);
   stage_segment_checks(batch.writes_, key, previous, record);
   // A tombstone needs the entry too: it hides the writes that rank below it, and may not be on a read quorum.
-  if (!previous.exists && !is_tail_stripe_key(key)) batch.writes_.put(make_storage_key(KeySpace::kKeyIndex, key), {});
+  if (!previous.exists && !is_tail_stripe_key(key)) stage_listing(batch, key);
 }
 
 void RecordStore::stage_value(Batch& batch, MembershipInterval membership_interval, std::string_view key,
@@ -299,9 +323,9 @@ void RecordStore::stage_value(Batch& batch, MembershipInterval membership_interv
   batch.writes_.put(make_confirmation_key(membership_interval, key), wire::encode(record.version));
 }
 
-void RecordStore::stage_unlisting(Batch& batch, std::string_view key) {
-  batch.writes_.erase(make_storage_key(KeySpace::kKeyIndex, key));
-}
+void RecordStore::stage_listing(Batch& batch, std::string_view key) { batch.writes_.put(make_listing_key(key), {}); }
+
+void RecordStore::stage_unlisting(Batch& batch, std::string_view key) { batch.writes_.erase(make_listing_key(key)); }
 
 void RecordStore::stage_erasure(Batch& batch, MembershipInterval membership_interval, std::string_view key,
                                 bool erase_from_index) {

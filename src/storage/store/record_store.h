@@ -123,6 +123,9 @@ class RecordStore {
   // false. Tail stripes are left out, and so are the tombstones given to `stage_unlisting`.
   Status scan_keys(std::string_view begin, std::string_view end, absl::FunctionRef<bool(std::string_view)> visitor);
 
+  // The storage key that `is_unlisted` gets.
+  static Bytes make_listing_key(std::string_view key);
+
   // Whether `scan_keys` is known to leave out `key`.
   bool is_unlisted(std::string_view key);
 
@@ -138,6 +141,9 @@ class RecordStore {
                     bool is_new_key);
   void stage_erasure(Batch& batch, MembershipInterval membership_interval, std::string_view key, bool erase_from_index);
   void stage_sync_marker(Batch& batch, MembershipInterval membership_interval) const;
+
+  // Makes `scan_keys` visit `key`, as `stage_record` does.
+  static void stage_listing(Batch& batch, std::string_view key);
 
   // Requires that the latest record of `key` is a tombstone, and that a read quorum holds it or a higher record.
   static void stage_unlisting(Batch& batch, std::string_view key);
@@ -205,6 +211,7 @@ class RecordStore {
                    const Record& record) const;
   Result<Record> load_record(MembershipInterval membership_interval, std::string_view key, std::string_view value);
   void migrate_confirmations();
+  Status migrate_usage();
   Status report_error(MembershipInterval membership_interval, Status status) const;
 
   Storage& storage_;

@@ -4,6 +4,7 @@
 #include "base/random.h"
 #include "runtime/storage_keys.h"
 #include "storage/store/dirty_flag.h"
+#include "storage/store/key_kind.h"
 #include "storage/store/tail_stripe.h"
 
 namespace tierq {
@@ -11,10 +12,13 @@ namespace {
 
 // Changes with the encoding of the counters or the meaning of the digest. The counters of storage format 2 are not
 // trusted either, because they can include records that were lost with a table.
-constexpr std::string_view kMarkerValue = "4";
+constexpr std::string_view kMarkerValue = "5";
 
-Bytes make_marker_value(std::uint8_t split_count) {
-  return Bytes(kMarkerValue) + (split_count == 0 ? "" : "/" + std::to_string(split_count));
+// Of version 0.7.0, which took the metadata of some proposals for a credit.
+constexpr std::string_view kEarlierMarkerValue = "4";
+
+Bytes make_marker_value(std::uint8_t split_count, std::string_view version = kMarkerValue) {
+  return Bytes(version) + (split_count == 0 ? "" : "/" + std::to_string(split_count));
 }
 
 // The four kinds of keys differ in length.
@@ -27,15 +31,21 @@ Bytes make_counter_key(MembershipInterval membership_interval, TenantId tenant) 
   return make_storage_key(KeySpace::kUsage, membership_interval.group, membership_interval.join_epoch, tenant);
 }
 
-// `client_key` starts with 'n' for an object of the native protocol, and with 'o' for an S3 object.
+// The metadata of other tombstones, such as a proposal, can start with the credit's tag.
+std::int64_t get_credit_bytes(std::string_view key, const Record& record) {
+  const KeyKind kind = get_key_kind(key);
+  if (kind != KeyKind::kObject && kind != KeyKind::kUpload) return 0;
+  return find_credit(record).value_or(TombstoneCredit()).garbage_bytes;
+}
+
 StorageUsage measure_record(std::string_view key, const Record& record) {
   if (!record.exists) return {.byte_count = get_quota_bytes(key, record)};
-  const std::string_view client_key = key.substr(sizeof(TenantId));
+  const KeyKind kind = get_key_kind(key);
   const Layout& layout = record.layout;
   const std::uint32_t last_stripe = layout.get_stripe_count() - 1;
   const std::uint64_t slot_bytes =
       (last_stripe * layout.get_modeled_shard_size(0)) + layout.get_modeled_shard_size(last_stripe);
-  return {.object_count = client_key.starts_with('n') || client_key.starts_with('o') ? 1 : 0,
+  return {.object_count = kind == KeyKind::kNativeObject || kind == KeyKind::kObject ? 1 : 0,
           .byte_count = get_quota_bytes(key, record),
           .shard_bytes = static_cast<std::int64_t>(slot_bytes * layout.get_shard_count())};
 }
@@ -73,7 +83,7 @@ void stage_counters(WriteBatch& batch, auto& counters, std::vector<Id>& changed_
 // A head counts the bytes of its tail stripes, so a write that is abandoned or replaced takes nothing from the quota.
 std::int64_t get_quota_bytes(std::string_view key, const Record& record) {
   if (key.size() < sizeof(TenantId) || is_tail_stripe_key(key)) return 0;
-  if (!record.exists) return -find_credit(record).value_or(TombstoneCredit()).garbage_bytes;
+  if (!record.exists) return -get_credit_bytes(key, record);
   if (const std::optional<CollectionEntry> entry = find_collection_entry(key, record)) return -entry->garbage_bytes;
   return static_cast<std::int64_t>(record.get_object_layout().modeled_size);
 }
@@ -95,13 +105,18 @@ void MembershipIntervalBytes::add_bytes(TenantId tenant, std::int64_t change) {
   if (tenant_bytes == 0) tenants.erase(tenant);
 }
 
+bool UsageCounters::has_current_format(Storage& storage) {
+  return storage.get(make_marker_key()).value_or(std::nullopt).value_or("").starts_with(kMarkerValue);
+}
+
 bool UsageCounters::load_counters(Storage& storage, std::uint8_t split_count) {
   bool is_valid = false;
   const Status status =
       storage.scan(make_marker_key(), get_prefix_end(make_marker_key()), [&](std::string_view key, auto value) {
         key.remove_prefix(1);
         if (key.empty()) {
-          is_valid = value == make_marker_value(split_count);
+          is_valid =
+              value == make_marker_value(split_count) || value == make_marker_value(split_count, kEarlierMarkerValue);
         } else if (is_valid && key.size() == sizeof(TenantId)) {
           is_valid = decode_counter(value, tenants_[consume_key_part<TenantId>(key)]);
         } else if (is_valid && key.size() == sizeof(GroupId) + sizeof(Epoch)) {
@@ -133,11 +148,24 @@ void UsageCounters::count_record(MembershipInterval membership_interval, std::st
       change_counter(membership_intervals_, changed_membership_intervals_, membership_interval);
   summary.record_count += factor;
   summary.digests.add_record(key, record, factor);
-  if ((!record.exists && !find_credit(record)) || key.size() < sizeof(TenantId)) return;
-  const StorageUsage usage = measure_record(key, record);
-  const auto [counter_id, amount] = get_ledger_count(key, record);
+  if ((!record.exists && get_credit_bytes(key, record) == 0) || key.size() < sizeof(TenantId)) return;
+  add_usage(membership_interval, key, measure_record(key, record), get_ledger_count(key, record), factor);
+}
+
+void UsageCounters::uncount_false_credit(MembershipInterval membership_interval, std::string_view key,
+                                         const Record& record) {
+  const std::int64_t byte_count =
+      find_credit(record).value_or(TombstoneCredit()).garbage_bytes - get_credit_bytes(key, record);
+  if (byte_count == 0) return;
+  add_usage(membership_interval, key, {.byte_count = byte_count}, {get_ledger_count(key, record).first, byte_count}, 1);
+}
+
+void UsageCounters::add_usage(MembershipInterval membership_interval, std::string_view key, const StorageUsage& usage,
+                              std::pair<TenantId, std::int64_t> ledger_count, std::int64_t factor) {
+  const auto [counter_id, amount] = ledger_count;
   const auto tenant = consume_key_part<TenantId>(key);
-  summary.usage.add_usage(usage, factor);
+  change_counter(membership_intervals_, changed_membership_intervals_, membership_interval)
+      .usage.add_usage(usage, factor);
   change_counter(tenants_, changed_tenants_, tenant).add_usage(usage, factor);
   if (amount == 0) return;
   MembershipIntervalBytes& bytes = membership_interval_bytes_[membership_interval];

@@ -37,12 +37,18 @@ struct MembershipIntervalBytes {
 // the records, so a start reads no record.
 class UsageCounters {
  public:
+  // False if an earlier release has stored the counters, or if they were invalidated.
+  static bool has_current_format(Storage& storage);
+
   // Returns false if `storage` has no valid counters for the groups after `split_count` splits.
   bool load_counters(Storage& storage, std::uint8_t split_count = 0);
 
   // Adds `record` to the sums, or removes it if `factor` is -1.
   void count_record(MembershipInterval membership_interval, std::string_view key, const Record& record,
                     std::int64_t factor);
+
+  // For loaded counters without the current format: adds back what version 0.7.0 has wrongly subtracted for `record`.
+  void uncount_false_credit(MembershipInterval membership_interval, std::string_view key, const Record& record);
 
   // Takes the summary and the bytes of `membership_interval` from `source`. The caller invalidates the stored counters.
   void copy_membership_interval_counters(MembershipInterval membership_interval, const UsageCounters& source);
@@ -70,6 +76,9 @@ class UsageCounters {
       MembershipInterval membership_interval) const;
 
  private:
+  void add_usage(MembershipInterval membership_interval, std::string_view key, const StorageUsage& usage,
+                 std::pair<TenantId, std::int64_t> ledger_count, std::int64_t factor);
+
   // No counter is zero, except while it is listed as changed.
   absl::flat_hash_map<MembershipInterval, MembershipIntervalSummary> membership_intervals_;
   absl::btree_map<TenantId, StorageUsage> tenants_;

@@ -4,6 +4,7 @@
 #include "net/rpc/call.h"
 #include "runtime/concurrent_loop.h"
 #include "server/node/catch_up/group_merger.h"
+#include "server/node/index_prefetch.h"
 
 namespace tierq {
 namespace {
@@ -14,10 +15,6 @@ constexpr std::size_t kMaxReplayCount = 16;
 // A log has a gap if its member has missed commits too.
 constexpr std::size_t kMaxLogCount = 3;
 
-// Of a chunk: the keys that are probed for whether the index is cached, and the concurrent reads if it is not.
-constexpr std::size_t kProbeCount = 6;
-constexpr std::size_t kMaxPrefetchCount = 16;
-
 // After a reboot each lookup would make the event loop wait for the device.
 Task<> prefetch_records(NodeState node, MembershipInterval membership_interval, const std::vector<Bytes>& keys) {
   std::vector<Bytes> storage_keys;
@@ -25,14 +22,7 @@ Task<> prefetch_records(NodeState node, MembershipInterval membership_interval, 
     if (std::optional<Bytes> storage_key = node.records.find_uncached_key(membership_interval, key))
       storage_keys.push_back(std::move(*storage_key));
   }
-  const auto is_cached = [&](const Bytes& key) { return node.storage.is_cached(key); };
-  if (std::ranges::all_of(storage_keys | std::views::take(kProbeCount), is_cached)) co_return;
-  const auto read_key = [&](std::size_t index) -> Task<Status> {
-    co_return (co_await await_callback<Result<std::optional<StoredValue>>>(node.runtime, [&](const auto& callback) {
-      node.storage.read(storage_keys[index], /*allows_file_range=*/false, callback);
-    })).status();
-  };
-  (co_await run_concurrently(node.runtime, storage_keys.size(), kMaxPrefetchCount, read_key)).IgnoreError();
+  co_await prefetch_index_keys(node, std::move(storage_keys));
 }
 
 // Removes the keys and records of `changes` that `own_page` has as well.

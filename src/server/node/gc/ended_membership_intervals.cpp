@@ -7,6 +7,14 @@
 namespace tierq {
 namespace {
 
+// The map decides, not the membership table, which also omits the groups of a disk that has just failed.
+std::optional<MembershipInterval> find_current_interval(const NodeState& node, GroupId group_id) {
+  const Group& group = node.maps.get_map().groups.at(group_id);
+  const std::optional<std::size_t> slot = group.find_slot(node.config.id);
+  if (!slot) return std::nullopt;
+  return MembershipInterval{group_id, group.join_epochs[*slot]};
+}
+
 Task<> erase_membership_interval(NodeState node, MembershipInterval membership_interval) {
   for (std::optional<Bytes> begin = Bytes(); begin;) {
     const Result<RecordPage> page = node.records.scan_records(membership_interval, *begin, kStepSize);
@@ -16,9 +24,10 @@ Task<> erase_membership_interval(NodeState node, MembershipInterval membership_i
     RecordStore::Batch batch;
     for (const KeyedRecord& entry : page->records) {
       // By key, because the group may have been split during the handover.
-      const Membership* current = node.memberships.find_membership(node.memberships.locate_key(entry.key).get_group());
+      const std::optional<MembershipInterval> current =
+          find_current_interval(node, node.memberships.locate_key(entry.key).get_group());
       const Result<Version> current_version =
-          current == nullptr ? Version{} : node.records.get_latest_version(current->membership_interval, entry.key);
+          current ? node.records.get_latest_version(*current, entry.key) : Version{};
       node.records.stage_erasure(batch, membership_interval, entry.key,
                                  current_version.ok() && *current_version == Version{});
     }
@@ -29,11 +38,9 @@ Task<> erase_membership_interval(NodeState node, MembershipInterval membership_i
   node.records.get_recent_changes().clear_membership_interval(membership_interval);
 }
 
-// The map decides, not the membership table, which also omits the groups of a disk that has just failed.
 bool is_obsolete(const NodeState& node, MembershipInterval membership_interval) {
   const Group& group = node.maps.get_map().groups.at(membership_interval.group);
-  const std::optional<std::size_t> slot = group.find_slot(node.config.id);
-  const bool has_ended = !slot || group.join_epochs[*slot] != membership_interval.join_epoch;
+  const bool has_ended = find_current_interval(node, membership_interval.group) != membership_interval;
   // The records stay until their replacement is whole, because they may have to represent their slot.
   return has_ended && std::ranges::none_of(group.backfills, [&](const Backfill& backfill) {
            return backfill.source.node == node.config.id;

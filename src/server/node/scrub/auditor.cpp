@@ -2,6 +2,8 @@
 
 #include "base/codec.h"
 #include "runtime/storage_keys.h"
+#include "server/node/index_prefetch.h"
+#include "storage/store/tail_stripe.h"
 
 namespace tierq {
 namespace {
@@ -12,11 +14,37 @@ constexpr Duration kRetryDelay = 5s;
 
 Bytes make_progress_key(std::uint8_t disk_index) { return make_storage_key(KeySpace::kAuditProgress, disk_index); }
 
+// The members compare only their records, so nothing else restores a key that the listing index has lost.
+Task<> restore_listing_index(NodeState node, const Membership& membership, std::vector<KeyedRecord> records) {
+  std::erase_if(records,
+                [](const KeyedRecord& entry) { return !entry.record.exists || is_tail_stripe_key(entry.key); });
+  std::vector<Bytes> storage_keys;
+  storage_keys.reserve(records.size());
+  for (const KeyedRecord& entry : records) storage_keys.push_back(RecordStore::make_listing_key(entry.key));
+  co_await prefetch_index_keys(node, std::move(storage_keys));
+  RecordStore::Batch batch;
+  for (const KeyedRecord& entry : records) {
+    if (!node.records.is_unlisted(entry.key)) continue;
+    const Result<Record> latest = node.records.get_latest_record(membership.membership_interval, entry.key);
+    if (latest.ok() && latest->exists) RecordStore::stage_listing(batch, entry.key);
+  }
+  if (batch.is_empty()) co_return;
+  node.runtime.get_logger().warn("restoring keys of group {} that the listing index lacked",
+                                 membership.membership_interval.group);
+  node.records.write_batch(std::move(batch), [](const Status& /*status*/) {});
+}
+
 }  // namespace
 
 Auditor::Auditor(NodeState node, GroupMerger& merger, std::function<void()> on_finished)
     : node_(node), merger_(merger), on_finished_(std::move(on_finished)), signal_(node.runtime) {
   add_disks();
+  // Earlier releases could lose entries of the listing index. This batch precedes the one that updates the counters.
+  if (!UsageCounters::has_current_format(node_.storage) &&
+      node_.records.find_membership_interval({}).value_or(std::nullopt)) {
+    for (Progress& progress : progress_) progress.is_finished = true;
+    request_full_audit();
+  }
   tasks_.spawn(run_audits());
 }
 
@@ -63,13 +91,15 @@ Task<> Auditor::run_audits() {
 
 Task<> Auditor::audit_records(std::uint8_t disk_index) {
   std::optional<GroupId>& next_group = progress_[disk_index].next_group;
-  if (!next_group) co_return;
+  if (!next_group || node_.disks.is_failed(disk_index)) co_return;
   // A split ends the listed memberships. The new halves have higher ids than all of those.
   const SplitState& split = node_.maps.get_map().split;
   for (std::optional<std::uint8_t> split_count; std::exchange(split_count, split.count) != split.count;) {
     for (const MembershipPtr& membership : node_.memberships.list_memberships()) {
       if (membership->disk_index != disk_index || membership->membership_interval.group < next_group) continue;
       co_await audit_group(membership);
+      // The membership table omits the groups of a failed disk, which can rejoin with them.
+      if (node_.disks.is_failed(disk_index)) co_return;
       if (split_count != split.count) break;
       next_group = membership->membership_interval.group + 1;
       WriteBatch batch;
@@ -100,7 +130,7 @@ Task<Status> Auditor::check_shards(Membership& membership) {
   if (Status status = co_await node_.write_records({}); !status.ok()) co_return status;
   UsageCounters counters;
   for (std::optional<Bytes> begin = Bytes(); begin && membership.is_current;) {
-    const Result<RecordPage> page = node_.records.scan_records(membership_interval, *begin, kStepSize);
+    Result<RecordPage> page = node_.records.scan_records(membership_interval, *begin, kStepSize);
     if (!page.ok()) co_return page.status();
     WriteBatch batch;
     for (const auto& [key, record] : page->records) {
@@ -109,6 +139,7 @@ Task<Status> Auditor::check_shards(Membership& membership) {
         node_.dirty_keys.stage_key(batch, membership.disk_index, key);
     }
     if (!batch.mutations.empty()) node_.storage.write(std::move(batch));
+    co_await restore_listing_index(node_, membership, std::move(page->records));
     begin = page->next_key;
     co_await sleep_for(node_.runtime, kSlowStepInterval);
   }

@@ -7,8 +7,8 @@
 namespace tierq {
 
 // Does what the digests and the dirty-key queue make unnecessary as long as storage loses nothing unnoticed: it
-// compares every record with the other members' and with the catalog, and every catalog entry with its record. It
-// stores its progress. A disk without any, such as one from storage format 1, gets its catalog audited.
+// compares every record with the other members', the listing index and the catalog, and every catalog entry with its
+// record. It stores its progress. A disk without any, such as one from storage format 1, gets its catalog audited.
 class Auditor {
  public:
   // `on_finished` runs after each disk, whose unneeded shards are then in the dirty-key queue.
