@@ -24,7 +24,8 @@ bool is_outdated(const ClusterMap& map, std::string_view key, const Record& reco
 
 // A ballot has decided a conditional write, and a later one replaces it only if it is outdated.
 bool is_subject_to_fences(const ClusterMap& map, std::string_view key, const Record& record) {
-  return record.position ? is_outdated(map, key, record) : !is_tail_stripe_key(key) && !is_consensus_key(key);
+  return record.position ? is_outdated(map, key, record)
+                         : !is_tail_stripe_key(key) && !is_consensus_record(key, record);
 }
 
 bool may_be_abandoned(const ClusterMap& map, std::string_view key, const Record& record, std::size_t holder_count,

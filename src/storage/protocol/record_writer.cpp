@@ -79,7 +79,7 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
                                          const Fence* fence) {
   // A tail stripe is read only after its head was committed. Only conditional writes read a consensus key, and they
   // need a commit quorum anyway.
-  const bool is_object = !is_tail_stripe_key(key) && !is_consensus_key(key);
+  const bool is_object = !is_tail_stripe_key(key) && !is_consensus_record(key, record);
   CommitRecord request{.key = key, .record = record, .needs_confirmation = !is_tail_stripe_key(key)};
   if (fence != nullptr) request.known_version = fence->ballot;
   Commit commit{std::move(request), record, deadline, restore_shards, cancellation, precondition, fence};

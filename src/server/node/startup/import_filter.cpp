@@ -50,7 +50,7 @@ bool is_dependent_deletion(std::string_view key, const Record& record) {
 }  // namespace
 
 bool is_importable(const KeyedRecord& entry) {
-  return !is_consensus_key(entry.key) && !is_dependent_deletion(entry.key, entry.record);
+  return !is_consensus_record(entry.key, entry.record) && !is_dependent_deletion(entry.key, entry.record);
 }
 
 bool is_missing_record(const ClusterMap& map, const Record& record, const Lookup& lookup) {
