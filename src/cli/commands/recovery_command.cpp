@@ -17,7 +17,7 @@ struct RecoveryOptions {
   std::string backup_file;
   bool allow_missing_nodes = false;
   bool replace_keys = false;
-  std::vector<NodeId> lost_nodes;
+  std::vector<std::string> lost_nodes;
   std::optional<std::string> incarnation;
 };
 
@@ -57,7 +57,12 @@ Task<Status> write_backup(AdminClient& admin, bool json, std::string path, const
 }
 
 Task<Status> recover_state(AdminClient& admin, bool json, RecoveryOptions options, const CLI::App* command) {
-  RecoveryScope scope{.lost_nodes = options.lost_nodes};
+  RecoveryScope scope;
+  for (const std::string& text : options.lost_nodes) {
+    const Result<NodeId> id = parse_node_id(text);
+    if (!id.ok()) co_return id.status();
+    scope.lost_nodes.push_back(*id);
+  }
   if (options.incarnation && !absl::SimpleHexAtoi(*options.incarnation, &scope.incarnation_id.emplace())) {
     co_return absl::InvalidArgumentError(fmt::format(
         "--incarnation {}: expected a hexadecimal id that `tierq recover` has listed", *options.incarnation));
@@ -80,7 +85,8 @@ Task<Status> recover_state(AdminClient& admin, bool json, RecoveryOptions option
                 {"nodes", result->node_count},
                 {"tenants", result->tenant_count},
                 {"unknown_tenants", result->unknown_tenants},
-                {"rekeyed_tenants", result->rekeyed_tenants}});
+                {"rekeyed_tenants", result->rekeyed_tenants},
+                {"kept_tenants", result->kept_tenants}});
     co_return absl::OkStatus();
   }
   fmt::print("{}: nodes {}, tenants {}, epoch {}.\n",
@@ -92,6 +98,8 @@ Task<Status> recover_state(AdminClient& admin, bool json, RecoveryOptions option
   for (const std::string& name : result->unknown_tenants) {
     fmt::print("Tenant {} has new keys and the objects of an id whose owner is unknown.\n", name);
   }
+  for (const std::string& name : result->kept_tenants)
+    fmt::print("Tenant {} is kept, because the volumes are from before its removal.\n", name);
   for (const std::string& name : result->rekeyed_tenants) {
     fmt::print("Tenant {} has new keys, because its earlier ones may have been revoked.\n", name);
   }

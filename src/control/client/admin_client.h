@@ -43,7 +43,8 @@ struct RecoveryResult {
   std::vector<std::string> unknown_tenants;  // Created for ids that the nodes' records have, but no tenant table.
   std::vector<std::string> rekeyed_tenants;  // Have new keys, because their earlier ones may have been revoked.
   std::uint64_t incarnation_id = 0;
-  std::vector<NodeId> refused_nodes;  // Their volumes are of another history.
+  std::vector<NodeId> refused_nodes;      // Their volumes are of another history.
+  std::vector<std::string> kept_tenants;  // The volumes have them, although a later state has removed them.
 };
 
 // Administers a cluster through its leading controller. Every call finds the leader and retries across failovers for

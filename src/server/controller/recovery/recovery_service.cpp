@@ -104,6 +104,15 @@ Result<StateChange> RecoveryService::plan_stop(const RecoveryScope& scope) const
 void RecoveryService::start_recovery(const control::RecoverState& request,
                                      rpc::Responder<control::RecoverState> responder) {
   if (!state_.check_no_rollback().ok()) {
+    if (responder_ && request.request_id != request_id_) {
+      const bool is_proposed = incarnation_id_ == 0;
+      if (is_proposed) {
+        responder.send_error(absl::AbortedError("another recovery is being committed"));
+        return;
+      }
+      responder_->send_error(absl::FailedPreconditionError("a later `tierq recover` has replaced this one"));
+      cancel_recovery();
+    }
     if (std::exchange(request_id_, request.request_id) != request.request_id) incarnation_id_ = 0;
     if (!std::exchange(responder_, responder)) scope_.spawn(run_recovery(request));
   } else if (state_.has_applied(request.request_id)) {
@@ -196,6 +205,7 @@ std::optional<Proposal> RecoveryService::take_proposal() {
                     RecoveryResult result = describe_state(/*was_needed=*/true);
                     result.unknown_tenants = recovered.unknown_tenants;
                     result.rekeyed_tenants = recovered.rekeyed_tenants;
+                    result.kept_tenants = recovered.kept_tenants;
                     result.refused_nodes = recovered.excluded_nodes;
                     if (const auto responder = std::exchange(responder_, std::nullopt)) responder->send_reply(result);
                   }};

@@ -22,7 +22,8 @@ class RecoveryService {
   Result<control::ReadBackup::Reply> read_backup(const control::ReadBackup& request);
   Result<EmptyReply> write_backup(const control::WriteBackup& request);
 
-  // A request during a recovery takes over its reply.
+  // A repetition of the running recovery's request takes over its reply. Another request replaces that recovery, unless
+  // it is proposed already.
   void start_recovery(const control::RecoverState& request, rpc::Responder<control::RecoverState> responder);
   void cancel_recovery();
 

@@ -38,6 +38,8 @@ struct Candidate {
   const StateSnapshot* snapshot = nullptr;
 };
 
+enum class Sources : std::uint8_t { kMembers, kAllButBackup, kAll };
+
 FeedHistory get_history(const StateSnapshot& snapshot, FeedKind kind) {
   const ClusterMap map = decode_map(snapshot.map).value_or(ClusterMap());
   return kind == FeedKind::kMap
@@ -91,6 +93,15 @@ class Recovery {
   rpc::Peer& get_peer(NodeId node) { return client_.get_peer(input_.node_addresses.at(node), get_server_name(node)); }
   [[nodiscard]] TimePoint get_deadline() const { return client_.get_runtime().now() + kCallTimeout; }
 
+  [[nodiscard]] bool is_backup(const StateSnapshot& snapshot) const { return &snapshot != &input_.snapshots.front(); }
+
+  [[nodiscard]] std::uint64_t find_max_tenant_version() const {
+    std::uint64_t version = 0;
+    for (const auto& [node, replicas] : survey_.get_members())
+      version = std::max(version, replicas.store.tenant_cursor.version);
+    return version;
+  }
+
   Task<Status> survey_nodes() {
     rpc::CallSet<control::DescribeReplicas> calls(client_);
     for (const auto& [node, address] : input_.node_addresses) calls.start_call(node, get_peer(node), {});
@@ -106,16 +117,15 @@ class Recovery {
   Status select_snapshots() {
     for (const StateSnapshot& snapshot : input_.snapshots) {
       const FeedCursor cursor = get_history(snapshot, FeedKind::kMap).get_cursor();
-      const bool is_backup = &snapshot != &input_.snapshots.front();
       if (cursor.cluster_id != survey_.get_cluster_id()) {
-        if (!is_backup && decode_map(snapshot.map).value_or(ClusterMap()).groups.empty()) continue;
+        if (!is_backup(snapshot) && decode_map(snapshot.map).value_or(ClusterMap()).groups.empty()) continue;
         return absl::FailedPreconditionError(fmt::format("{} is of cluster {:016x}, but the nodes are of {:016x}",
-                                                         is_backup ? "the backup" : "the state in etcd",
+                                                         is_backup(snapshot) ? "the backup" : "the state in etcd",
                                                          cursor.cluster_id, survey_.get_cluster_id()));
       }
       if (survey_.has_incarnation(cursor.incarnation_id.value_or(0))) {
         snapshots_.push_back(&snapshot);
-      } else if (is_backup) {
+      } else if (is_backup(snapshot)) {
         backup_error_ = absl::FailedPreconditionError(fmt::format(
             "the backup is of incarnation {:016x}, which is foreign to the nodes: pass another --backup, or none",
             get_displayed_incarnation_id(cursor)));
@@ -127,15 +137,12 @@ class Recovery {
   // The members' copies come first, because only they have the quotas.
   [[nodiscard]] std::vector<Candidate> list_candidates(FeedKind kind) const {
     std::vector<Candidate> candidates;
-    std::uint64_t max_tenant_version = 0;
-    for (const auto& [node, replicas] : survey_.get_members()) {
+    for (const auto& [node, replicas] : survey_.get_members())
       candidates.push_back({kind == FeedKind::kMap ? replicas.map : replicas.tenants, node});
-      max_tenant_version = std::max(max_tenant_version, replicas.store.tenant_cursor.version);
-    }
     for (const StateSnapshot* snapshot : snapshots_) {
       // A state whose map has diverged from the members' may be that of a copy, and so may its later tenant changes.
       const FeedHistory map = get_history(*snapshot, FeedKind::kMap);
-      if (kind == FeedKind::kMap || snapshot->tenants.version <= max_tenant_version ||
+      if (kind == FeedKind::kMap || snapshot->tenants.version <= find_max_tenant_version() ||
           map_history_.contains(map.get_cursor())) {
         candidates.push_back({get_history(*snapshot, kind), 0, snapshot});
       }
@@ -148,12 +155,15 @@ class Recovery {
 
   // A copy contains all that its ancestors contain, so the winner is the newest of its history. The groups are known
   // only once the map is selected.
-  [[nodiscard]] std::optional<Candidate> select_candidate(FeedKind kind) const {
+  [[nodiscard]] std::optional<Candidate> select_candidate(FeedKind kind, Sources sources = Sources::kAll) const {
     std::optional<Candidate> best;
     std::tuple<bool, std::size_t, std::uint64_t> best_rank;
     std::set<std::pair<std::uint64_t, std::uint64_t>> ranked_versions;
     for (const Candidate& candidate : list_candidates(kind)) {
       const FeedHistory& history = candidate.history;
+      if (candidate.snapshot != nullptr && sources == Sources::kMembers) continue;
+      if (candidate.snapshot != nullptr && sources == Sources::kAllButBackup && is_backup(*candidate.snapshot))
+        continue;
       if (!ranked_versions.emplace(history.version, history.get_cursor().term_id).second) continue;
       const std::set<NodeId> supporters = survey_.list_supporters(history, kind);
       const std::tuple rank(has_majorities(supporters), supporters.size(), history.version);
@@ -198,17 +208,27 @@ class Recovery {
     co_return absl::UnavailableError(fmt::format("node {} stopped sending its copy of the state", candidate.node));
   }
 
-  Task<Status> recover_map() {
-    const std::optional<Candidate> source = select_candidate(FeedKind::kMap);
-    if (!source) {
-      co_return absl::FailedPreconditionError(
-          "nodes that have not served since their upgrade from version 0.3.0 hold no copy of the map, and have data "
-          "that no available map describes: restore a newer snapshot of etcd");
+  // A map that a majority of every group supports describes their volumes. A later one in the backup then shows only
+  // that those were restored, and would have the controllers refuse them all as older copies.
+  Task<Status> select_map() {
+    for (const Sources sources : {Sources::kAllButBackup, Sources::kAll}) {
+      map_ = {};
+      const std::optional<Candidate> source = select_candidate(FeedKind::kMap, sources);
+      if (!source) continue;
+      MapSink sink;
+      if (Status status = co_await load_candidate(*source, FeedKind::kMap, sink); !status.ok()) co_return status;
+      map_ = std::move(sink.map);
+      map_history_ = source->history;
+      if (input_.snapshots.size() == 1 || has_majorities(survey_.list_supporters(map_history_, FeedKind::kMap))) break;
     }
-    MapSink sink;
-    if (Status status = co_await load_candidate(*source, FeedKind::kMap, sink); !status.ok()) co_return status;
-    map_ = std::move(sink.map);
-    map_history_ = source->history;
+    if (map_history_.version != 0) co_return absl::OkStatus();
+    co_return absl::FailedPreconditionError(
+        "nodes that have not served since their upgrade from version 0.3.0 hold no copy of the map, and have data "
+        "that no available map describes: restore a newer snapshot of etcd");
+  }
+
+  Task<Status> recover_map() {
+    if (Status status = co_await select_map(); !status.ok()) co_return status;
     const std::set<NodeId> supporters = survey_.list_supporters(map_history_, FeedKind::kMap);
     const bool is_confirmed = has_majorities(supporters);
     // Without majorities, the other nodes may have served their groups under their own map.
@@ -263,7 +283,37 @@ class Recovery {
     std::erase_if(supporters,
                   [&](NodeId node) { return survey_.get_members().at(node).store.tenant_cursor.version == 0; });
     is_table_confirmed_ = has_majorities(supporters);
+    if (!is_table_confirmed_ || tenant_history_.version <= find_max_tenant_version()) co_return absl::OkStatus();
+    co_return co_await keep_members_tenants();
+  }
+
+  // For a table that is newer than the members' volumes. It has the latest keys, but its later removals were either
+  // never acknowledged, or are undone by a restore of those volumes.
+  Task<Status> keep_members_tenants() {
+    const std::optional<Candidate> copy = select_candidate(FeedKind::kTenants, Sources::kMembers);
+    is_table_confirmed_ = copy && copy->history.version == find_max_tenant_version();
+    if (!copy || !is_table_confirmed_) co_return absl::OkStatus();
+    TenantSink members;
+    if (Status status = co_await load_candidate(*copy, FeedKind::kTenants, members, &quotas_); !status.ok())
+      co_return status;
+    TenantDelta tenants = table_.make_snapshot();
+    for (Tenant tenant : std::views::values(members.table.get_tenants())) {
+      if (!table_.is_removed(tenant.id)) continue;
+      if (table_.find_by_name(tenant.name) != nullptr) tenant.name = make_unused_name(tenant.id);
+      kept_ids_.insert(tenant.id);
+      state_.kept_tenants.push_back(tenant.name);
+      tenants.changed.push_back(std::move(tenant));
+    }
+    std::erase_if(tenants.removed, [&](TenantId id) { return kept_ids_.contains(id); });
+    table_ = {};
+    table_.apply_delta(tenants);
     co_return absl::OkStatus();
+  }
+
+  [[nodiscard]] std::string make_unused_name(TenantId id) const {
+    std::string name = fmt::format("recovered-{}", id);
+    while (table_.find_by_name(name) != nullptr) name += '_';
+    return name;
   }
 
   // Makes a table that may lack acknowledged changes safe to use: no key stays valid, and a tenant whose id has another
@@ -364,6 +414,9 @@ class Recovery {
       for (TenantTerms& terms : std::views::values(restored)) terms.quota_bytes.reset();
       for (const auto& [id, byte_count] : *quotas) restored[id].quota_bytes = byte_count;
     }
+    for (const auto& [id, byte_count] : quotas.value_or(QuotaList())) {
+      if (kept_ids_.contains(id)) restored[id].quota_bytes = byte_count;
+    }
     for (auto& [id, terms] : restored) {
       if (terms != TenantTerms{} && table_.find_by_id(id) != nullptr)
         snapshot.settings->terms.push_back({id, std::move(terms)});
@@ -383,8 +436,7 @@ class Recovery {
       if (is_table_confirmed_ && table_.is_removed(id)) {
         removed_tenants.push_back({id, map_.epoch});
       } else if (id <= max_stored_id && table_.find_by_id(id) == nullptr && tenants.changed.size() < kMaxTenantCount) {
-        Tenant& tenant = tenants.changed.emplace_back(Tenant{.id = id, .name = fmt::format("recovered-{}", id)});
-        while (table_.find_by_name(tenant.name) != nullptr) tenant.name += '_';
+        Tenant& tenant = tenants.changed.emplace_back(Tenant{.id = id, .name = make_unused_name(id)});
         generate_keys(tenant, client_.get_runtime());
         state_.unknown_tenants.push_back(tenant.name);
       }
@@ -421,7 +473,7 @@ class Recovery {
     restore_terms(state_.snapshot);
     declare_lost_nodes();
     // The repetition of a request whose change the recovered table lacks must not succeed without it.
-    if (!is_ancestor(state_.snapshot)) state_.snapshot.request_ids.clear();
+    if (!is_ancestor(state_.snapshot) || !kept_ids_.empty()) state_.snapshot.request_ids.clear();
     // Processes that the recovery has not heard may have seen the split.
     if (map_.split.is_pending) split_groups(map_, map_.epoch);
     state_.snapshot.map = encode_map(map_);
@@ -441,7 +493,8 @@ class Recovery {
   ClusterMap map_;
   FeedHistory map_history_;  // Of the selected copy.
   TenantTable table_;
-  FeedAttachment quotas_;            // Of the selected copy, if it is a node's.
+  FeedAttachment quotas_;  // Of the selected copy if it is a node's, or else of the one with `kept_ids_`.
+  std::set<TenantId> kept_ids_;
   FeedHistory tenant_history_;       // Of the selected copy.
   bool is_table_confirmed_ = false;  // A majority of every group has stored that copy or an ancestor.
   PreparedIncarnation incarnation_;

@@ -25,6 +25,7 @@ struct RecoveredState {
   std::vector<NodeId> excluded_nodes;
   std::vector<std::string> unknown_tenants;
   std::vector<std::string> rekeyed_tenants;
+  std::vector<std::string> kept_tenants;
 };
 
 // Asks the nodes for their copies of the map and the tenant table, selects the newest of one history among those and

@@ -1,0 +1,108 @@
+#include "server/node/startup/rollback_fixture.h"
+
+namespace tierq {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+// All volumes are restored from snapshots, etcd is empty, and the operator passes a backup from after the snapshots.
+class NewerBackupTest : public RollbackTest {
+ protected:
+  void save_volumes() {
+    run_for(15s);
+    for (NodeId node = 0; node < kGroupSize; ++node) volumes_.push_back(cluster_->get_node_disk(node));
+  }
+
+  RecoveryResult restore_volumes_and_recover() {
+    const Bytes backup = fetch_backup().value();
+    kill_data_path();
+    for (NodeId node = 0; node < kGroupSize; ++node) cluster_->get_node_disk(node) = volumes_[node];
+    restore_stopped_cluster({});
+    const RecoveryResult result = expect_recovery(backup);
+    run_for(30s);
+    return result;
+  }
+
+  TenantId add_tenant_with_object(const std::string& name) {
+    const TenantId id = cluster_->add_tenant(name).value().id;
+    expect_ok(write_object(id));
+    return id;
+  }
+
+  void remove_tenant(const std::string& name) {
+    expect_ok(change_tenant({.action = TenantAction::kRemove, .name = name, .deletes_objects = true}));
+  }
+
+  std::vector<SimDisk> volumes_;
+};
+
+TEST_F(NewerBackupTest, KeepsATenantThatWasRemovedLaterAndTheLaterKeysOfOthers) {
+  const TenantId earlier_id = add_tenant_with_object("earlier");
+  const TenantId id = add_tenant_with_object("later");
+  const std::string access_key = get_tenant("later").value().access_key;
+  remove_tenant("earlier");
+  save_volumes();
+  remove_tenant("later");
+  const std::string rotated_key = rotate_keys().value().at(0).access_key;
+  EXPECT_THAT(restore_volumes_and_recover().kept_tenants, ElementsAre("later"));
+  expect_ok(head_object(id));
+  EXPECT_FALSE(head_object(earlier_id).ok());
+  EXPECT_EQ(get_tenant("later").value_or(Tenant()).access_key, access_key);
+  EXPECT_EQ(get_tenant("tenant").value().access_key, rotated_key);
+}
+
+TEST_F(NewerBackupTest, RenamesAKeptTenantWhoseNameHasAnotherOwner) {
+  const TenantId id = add_tenant_with_object("web");
+  save_volumes();
+  remove_tenant("web");
+  const TenantId later_id = cluster_->add_tenant("web").value().id;
+  EXPECT_THAT(restore_volumes_and_recover().kept_tenants, ElementsAre("recovered-" + std::to_string(id)));
+  expect_ok(head_object(id));
+  EXPECT_EQ(get_tenant("web").value().id, later_id);
+}
+
+TEST_F(NewerBackupTest, TakesNoRemovalForCertainIfTheVolumesTablesAreUnreadable) {
+  const TenantId id = add_tenant_with_object("web");
+  save_volumes();
+  WriteBatch batch;
+  batch.put(make_storage_key(KeySpace::kFeedJournal, std::uint8_t{1}, std::uint32_t{0}), Bytes(100, 'x'));
+  for (SimDisk& volume : volumes_) expect_ok(volume.apply_batch(batch));
+  remove_tenant("web");
+  EXPECT_THAT(restore_volumes_and_recover().unknown_tenants, ElementsAre("recovered-" + std::to_string(id)));
+  expect_ok(head_object(id));
+}
+
+TEST_F(NewerBackupTest, ServesFromVolumesWhoseNodesRestartedBeforeTheBackup) {
+  save_volumes();
+  for (int round = 0; round < 2; ++round) {
+    kill_data_path();
+    restart_data_path();
+    expect_ok(cluster_->wait_until_serving());
+  }
+  restore_volumes_and_recover();
+  expect_whole();
+}
+
+TEST_F(RollbackTest, ALaterRecoveryReplacesARunningOneWithItsOwnBackup) {
+  expect_ok(run_task(cluster_->get_admin().set_maintenance(3, 1h)));
+  const Bytes backup = fetch_backup().value();
+  restore_stopped_cluster({});
+  run_for(5s);
+  cluster_->pause_process(cluster_->get_node_process(8));
+  AdminClient first_admin(cluster_->get_simulator().get_supervisor(), cluster_->get_access(), 10s);
+  Status first_status;
+  const auto run_first = [&]() -> Task<> {
+    first_status =
+        (co_await first_admin.recover_state({}, /*allow_missing_nodes=*/true, /*replace_keys=*/false, {})).status();
+  };
+  TaskScope tasks;
+  tasks.spawn(run_first());
+  run_for(500ms);
+  EXPECT_TRUE(mistakes_->recover_state(backup, /*allow_missing_nodes=*/true).value().was_needed);
+  EXPECT_THAT(get_message(first_status), HasSubstr("has replaced this one"));
+  EXPECT_EQ(run_task(cluster_->get_admin().list_nodes()).value()[3].max_downtime, 1h);
+}
+
+}  // namespace
+}  // namespace tierq
