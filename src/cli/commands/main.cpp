@@ -3,8 +3,10 @@
 #include <string>
 #include <vector>
 
+#include "cli/commands/argument_checks.h"
 #include "cli/commands/bench_command.h"
 #include "cli/commands/command.h"
+#include "cli/commands/exit_reports.h"
 #include "cli/commands/group_command.h"
 
 namespace tierq::cli {
@@ -28,6 +30,19 @@ std::string format_parse_error(const CLI::App* program, const CLI::Error& error)
                      fmt::join(names, ", "));
 }
 
+int run_program(CLI::App& program, int argc, char** argv) {
+  try {
+    program.parse(argc, argv);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    return program.exit(error) == 0 ? kExitSuccess : kExitInvalidInput;
+  }
+  if (!program.get_subcommands().empty()) return kExitSuccess;
+  fmt::print(stderr, "{}", program.help());
+  return kExitInvalidInput;
+}
+
 }  // namespace
 
 void set_action(CLI::App& command, std::function<Status()> action) {
@@ -43,6 +58,7 @@ void set_action(CLI::App& command, std::function<Status()> action) {
 
 int main(int argc, char** argv) {
   namespace cli = tierq::cli;
+  cli::install_exit_reports(argv[0]);
   CLI::App program("An object store whose disks guarantee tenants' rates and a floor for repair.", "tierq");
   program.set_version_flag("--version", "tierq " TIERQ_VERSION);
   program.require_subcommand(0, 1);
@@ -66,14 +82,7 @@ int main(int argc, char** argv) {
   cli::add_config_commands(program);
   cli::add_secret_commands(program);
   program.footer("Exit codes: 0 on success, 1 on failure, 2 for a bad flag, argument or file.");
-  try {
-    program.parse(argc, argv);
-  } catch (const CLI::RuntimeError& error) {
-    return error.get_exit_code();
-  } catch (const CLI::ParseError& error) {
-    return program.exit(error) == 0 ? cli::kExitSuccess : cli::kExitInvalidInput;
-  }
-  if (!program.get_subcommands().empty()) return cli::kExitSuccess;
-  fmt::print(stderr, "{}", program.help());
-  return cli::kExitInvalidInput;
+  cli::add_argument_checks(program);
+  const int exit_code = cli::run_program(program, argc, argv);
+  return cli::report_lost_output() && exit_code == cli::kExitSuccess ? cli::kExitFailure : exit_code;
 }

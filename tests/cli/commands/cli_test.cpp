@@ -556,5 +556,39 @@ TEST_F(CliTest, InvalidInputStartsNothing) {
   EXPECT_EQ(run_script("tierq cluster --help; tierq config check cluster small.toml"), 0);
 }
 
+TEST_F(CliTest, RefusesEmptyValuesAndReadsIntegersAsDecimal) {
+  for (const char* arguments :
+       {"recover --lost ''", "recover --backup ''", "group abandon '' --accept-data-loss", "disk drain 3 ''",
+        "tenant key add web --bucket ''", "node import old --config file --tenant-id ''"}) {
+    EXPECT_EQ(run_script(fmt::format("tierq {}", arguments)), 2) << arguments;
+    EXPECT_THAT(output, HasSubstr("the value is empty"));
+  }
+  EXPECT_EQ(run_script("tierq group abandon 0x10 --accept-data-loss"), 2);
+  EXPECT_THAT(output, HasSubstr("expected a decimal integer"));
+  EXPECT_EQ(run_script("tierq disk drain 3 0300"), 2);  // As an octal number, it is in range.
+  EXPECT_THAT(output, HasSubstr("300 not in range"));
+}
+
+TEST_F(CliTest, FailsIfItsOutputCannotBeWritten) {
+  ASSERT_EQ(run_script("tierq cluster up --directory \"$DIR\" --nodes 9 --gateways 1 --config small.toml"), 0)
+      << output;
+  std::string tenants;
+  for (int index = 0; index < 100; ++index) tenants += fmt::format("[[tenant]]\nname = \"t{}\"\n", index);
+  write_file("tenants.toml", tenants);
+  for (const char* arguments : {"tenant add web", "tenant apply tenants.toml --json"}) {
+    EXPECT_EQ(run_script(fmt::format(". \"./$DIR/env\"; tierq {} > /dev/full", arguments)), 1) << arguments;
+    EXPECT_THAT(output, HasSubstr("its output could not be written: No space left on device"));
+  }
+}
+
+TEST_F(CliTest, ACrashWritesItsStack) {
+  ASSERT_EQ(run_script("tierq cluster up --directory \"$DIR\" --nodes 9 --gateways 1 --config small.toml"), 0)
+      << output;
+  ASSERT_EQ(kill(list_running_processes()["gateway-0"]["pid"], SIGABRT), 0);
+  while (list_running_processes().contains("gateway-0")) continue;
+  EXPECT_EQ(run_script("find \"$DIR\" -name gateway-0.log -exec cat {} +"), 0);
+  EXPECT_THAT(output, testing::AllOf(HasSubstr("SIGABRT received"), HasSubstr("tierq::cli::")));
+}
+
 }  // namespace
 }  // namespace tierq
