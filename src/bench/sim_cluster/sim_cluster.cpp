@@ -8,6 +8,7 @@
 #include "bench/sim_cluster/frame_s3_server.h"
 
 #include "runtime/storage_keys.h"
+#include "storage/store/log/log_format.h"
 
 namespace tierq {
 namespace {
@@ -20,6 +21,14 @@ SimClusterConfig derive_settings(SimClusterConfig config) {
   config.controller.initial_node_count = static_cast<std::uint32_t>(config.node_count);
   config.consensus.member_count = config.controller_count;
   return config;
+}
+
+// The operator who declares a wiped disk declares all its volumes.
+void declare_wiped_volumes(SimDisk& disk, std::size_t disk_count) {
+  for (std::uint8_t index = 0; index < disk_count; ++index) {
+    if (!disk.get_directory(index).files.empty()) return;
+  }
+  for (std::uint8_t index = 0; index < disk_count; ++index) disk.get_directory(index).files[kEmptyDiskMarkerName];
 }
 
 bool is_healthy(const SimProcess& process) {
@@ -225,6 +234,7 @@ Status SimCluster::start_role(NodeHost& host) {
     return std::vector<DiskLocation>(initial_count + host.added_disk_count, {.path = "mount"});
   };
   config.disk_source = std::make_shared<DiskSource>(DiskSource{list_disks(), list_disks});
+  if (host.is_declared_empty) declare_wiped_volumes(host.disk, config.disk_source->disks.size());
   config.lock_id = host.boot_count;
   config.listen_address = make_address(*host.process);
   config.access = access_;

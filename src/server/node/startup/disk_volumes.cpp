@@ -51,10 +51,12 @@ class VolumeOpener {
     if (!refusal_.ok()) co_return refusal_;
     const bool is_disk_replaced = !replaced_disks_.empty();
     const bool has_log = std::ranges::any_of(logs_, [](const LogState& log) { return log.superblock.has_value(); });
-    // A new index does not know which disks were used, but a node formats all of them together.
-    for (std::uint8_t index = 0; has_log && metadata_.cluster_id == 0 && index < config_.disk_count; ++index) {
+    // A new index does not know which disks were used, but a node formats all of them together. If the index replaces a
+    // lost one, every mount may be missing.
+    for (std::uint8_t index = 0; metadata_.cluster_id == 0 && index < config_.disk_count; ++index) {
       const LogState& log = logs_[index];
-      if (log.failure.ok() && !log.superblock && !log.has_empty_disk_marker)
+      const bool may_be_used = has_log || (config_.is_declared_empty && is_mount_point(index));
+      if (may_be_used && log.failure.ok() && !log.superblock && !log.has_empty_disk_marker)
         co_return make_empty_volume_refusal(storage_, index);
     }
     if (Status status = has_log ? check_added_disks() : absl::OkStatus(); !status.ok()) co_return status;
@@ -73,6 +75,10 @@ class VolumeOpener {
  private:
   using DiskStep = Task<Status> (VolumeOpener::*)(std::uint8_t disk_index);
 
+  [[nodiscard]] bool is_mount_point(std::uint8_t disk_index) const {
+    return config_.disk_source && !config_.disk_source->disks[disk_index].path.empty();
+  }
+
   void renew_store_ids() {
     bool has_other_id = false;
     for (std::uint8_t index = 1; index < config_.disk_count; ++index)
@@ -84,12 +90,11 @@ class VolumeOpener {
   // An added mount point must be declared, as for `tierq disk add`.
   Status check_added_disks() {
     const auto stored = load_node_metadata(storage_);
-    if (!stored.ok() || !config_.disk_source) return stored.status();
+    if (!stored.ok()) return stored.status();
     for (auto index = static_cast<std::uint8_t>(stored->value_or(NodeMetadata{}).store_ids.size());
          index < config_.disk_count; ++index) {
       const LogState& log = logs_[index];
-      if (log.failure.ok() && !log.superblock && !log.has_empty_disk_marker &&
-          !config_.disk_source->disks[index].path.empty())
+      if (log.failure.ok() && !log.superblock && !log.has_empty_disk_marker && is_mount_point(index))
         return make_refusal(storage_, index, describe_missing_marker());
     }
     return absl::OkStatus();

@@ -126,6 +126,26 @@ TEST_F(DiskVolumeTest, MissingMountIsRefusedBesideADeclaredIndex) {
               HasSubstr("disk 1: the disk has been used, but this directory is empty"));
 }
 
+TEST_F(DiskVolumeTest, ADeclaredIndexWithoutAnyMountIsRefusedAndKeepsItsShardsOnceTheyReturn) {
+  start_cluster();
+  const std::size_t shard_count = list_shards().size();
+  const std::array volumes{get_directory(0), get_directory(1)};
+  cluster_->set_disk_declared_empty(0, true);
+  EXPECT_THAT(start_refused_node([&] {
+                cluster_->get_node_disk(0).wipe_index();
+                get_directory(0) = get_directory(1) = {.files = {{"mount-point", {}}}};
+              }),
+              HasSubstr("disk 0: the disk has been used, but this directory is empty"));
+  kill_node(0);
+  get_directory(0) = volumes[0];
+  get_directory(1) = volumes[1];
+  restart_node(0);
+  run_for(1s);
+  expect_whole();
+  EXPECT_EQ(sum_rebuilt_bytes(), 0);
+  EXPECT_EQ(list_shards().size(), shard_count);
+}
+
 TEST_F(DiskVolumeTest, ImportTakesTheShardsOfReplacedVolumes) {
   config_.node_count = kGroupSize;
   config_.node.disk_count = 1;
