@@ -133,6 +133,12 @@ struct Group {
   std::array<Epoch, kGroupSize> join_epochs{};  // When each disk, with its current store_id, took its slot.
   std::vector<Backfill> backfills;
 
+  wire::Format4Marker format4_marker;
+
+  // Of the last `tierq group abandon` in a finalized cluster. A record from before it may be an earlier state of its
+  // key.
+  Epoch abandonment_epoch = 0;
+
   // Returns no value if `node` is not a member.
   [[nodiscard]] std::optional<std::size_t> find_slot(NodeId node) const {
     const auto* const member = std::ranges::find(disks, node, &DiskId::node);
@@ -190,11 +196,11 @@ struct ClusterMap {
   // Until then, no process stores or requires anything that version 0.7.0 cannot read or answer.
   [[nodiscard]] bool is_upgrade_finalized() const { return format_version >= kCurrentFormatVersion; }
 
-  // The last epoch in which a member of the group was replaced or restarted, or the group was split. A node votes only
-  // on requests that carry the same group epoch as its own map.
+  // The last epoch in which a member of the group was replaced or restarted, or the group was split or abandoned. A
+  // node votes only on requests that carry the same group epoch as its own map.
   [[nodiscard]] Epoch get_group_epoch(GroupId group_id) const {
     const Group& group = groups[group_id];
-    Epoch result = split.epoch;
+    Epoch result = std::max(split.epoch, group.abandonment_epoch);
     for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
       result = std::max({result, group.join_epochs[slot], nodes[group.disks[slot].node].boot_epoch});
     }

@@ -49,6 +49,9 @@ class TenantStore {
   [[nodiscard]] bool is_listing_available() const { return objects_.is_listing_available(); }
   [[nodiscard]] bool has_format4() const { return objects_.has_format4(); }
   [[nodiscard]] bool is_upgrade_finalized() const { return objects_.is_upgrade_finalized(); }
+  [[nodiscard]] Epoch get_abandonment_epoch(std::string_view key) const {
+    return objects_.get_abandonment_epoch(tenant_, key);
+  }
   [[nodiscard]] bool has_quota() const { return objects_.has_quota(tenant_); }
   UniqueId generate_id();
 

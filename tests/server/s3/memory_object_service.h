@@ -39,6 +39,9 @@ class MemoryObjectService final : public ObjectService {
   [[nodiscard]] bool is_listing_available() const override { return has_all_quorums; }
   [[nodiscard]] bool has_format4() const override { return is_finalized; }
   [[nodiscard]] bool is_upgrade_finalized() const override { return is_finalized; }
+  [[nodiscard]] Epoch get_abandonment_epoch(TenantId /*tenant*/, std::string_view /*key*/) const override {
+    return abandonment_epoch;
+  }
   [[nodiscard]] bool has_quota(TenantId /*tenant*/) const override { return has_quotas; }
   [[nodiscard]] bool is_usage_counted(TenantId /*tenant*/, TimePoint /*time*/) const override {
     return !has_frozen_groups;
@@ -56,6 +59,7 @@ class MemoryObjectService final : public ObjectService {
   Status queue_status;
   bool has_all_quorums = true;
   bool is_finalized = true;
+  Epoch abandonment_epoch = 0;  // Of every group.
   bool has_quotas = false;
   bool has_frozen_groups = false;
   Duration part_restoration_duration{};  // Of all parts of one object.

@@ -62,6 +62,7 @@ Status abandon_groups(MapEditor& editor, const MemberReports& reports, const std
         group.backfills.push_back({.slot = slot, .source = group.disks[slot]});
     }
     for (Backfill& backfill : group.backfills) backfill.is_abandoned = true;
+    if (map.is_upgrade_finalized()) group.abandonment_epoch = editor.get_next_epoch();
   }
   return absl::OkStatus();
 }

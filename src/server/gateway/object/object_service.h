@@ -210,6 +210,9 @@ class ObjectService {
   // Whether values may be stored that version 0.7.0 cannot read.
   [[nodiscard]] virtual bool is_upgrade_finalized() const = 0;
 
+  // `Group::abandonment_epoch` of the group of `key`.
+  [[nodiscard]] virtual Epoch get_abandonment_epoch(TenantId /*tenant*/, std::string_view /*key*/) const { return 0; }
+
   [[nodiscard]] virtual bool has_quota(TenantId /*tenant*/) const { return false; }
 
   // Whether the usage ledger has every write that was acknowledged before `time`, or `tenant` has no quota.

@@ -58,6 +58,12 @@ bool ObjectStore::is_listing_available() const {
   });
 }
 
+Epoch ObjectStore::get_abandonment_epoch(TenantId tenant, std::string_view key) const {
+  const std::vector<Group>& groups = maps_.get_map().groups;
+  if (groups.empty()) return 0;
+  return groups[KeyLocation(make_tenant_key(tenant, key), groups.size()).get_group()].abandonment_epoch;
+}
+
 // The members of a random group are a random sample of the nodes that hold records.
 Task<std::vector<OverdueCollection>> ObjectStore::take_overdue_collections() {
   constexpr Duration kTimeout = 2s;

@@ -111,15 +111,16 @@ Task<Result<BucketAccess>> AccessCache::read_access(TenantId tenant, std::string
   const Result<BucketIdentity> identity = co_await buckets_.find_bucket(store, bucket, BucketLookup::kFreeOfCharge);
   if (is_missing_bucket_error(identity.status())) co_return BucketAccess{};
   if (!identity.ok()) co_return identity.status();
-  const Result<Record> acl =
-      co_await store.read_record(make_configuration_key({ConfigurationKind::kAcl, bucket, identity->creation_time}));
+  const Bytes acl_key = make_configuration_key({ConfigurationKind::kAcl, bucket, identity->creation_time});
+  const Result<Record> acl = co_await store.read_record(acl_key);
   if (!acl.ok()) co_return acl.status();
-  const Result<Record> cors =
-      co_await store.read_record(make_configuration_key({ConfigurationKind::kCors, bucket, identity->creation_time}));
+  const Bytes cors_key = make_configuration_key({ConfigurationKind::kCors, bucket, identity->creation_time});
+  const Result<Record> cors = co_await store.read_record(cors_key);
   if (!cors.ok()) co_return cors.status();
-  Result<CorsRules> rules = cors->exists ? decode_stored<CorsRules>(cors->metadata) : CorsRules();
+  Result<CorsRules> rules =
+      is_configuration_in_effect(store, cors_key, *cors) ? decode_stored<CorsRules>(cors->metadata) : CorsRules();
   if (!rules.ok()) co_return rules.status();
-  co_return BucketAccess{std::move(*rules), acl->exists, identity->creation_time};
+  co_return BucketAccess{std::move(*rules), is_configuration_in_effect(store, acl_key, *acl), identity->creation_time};
 }
 
 }  // namespace tierq::s3

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "server/s3/browser/access_cache.h"
+#include "server/s3/bucket/orphaned_objects.h"
 #include "server/s3/handlers.h"
 #include "server/s3/multipart/upload.h"
 #include "server/s3/object/pipeline.h"
@@ -93,7 +94,12 @@ Task<Status> store_bucket(Operation& operation, const BucketMetadata& metadata) 
   Result<Record> deletion = absl::NotFoundError("");
   if (has_tombstone || store.is_listing_available()) deletion = co_await store.head_object(deletion_key);
   if (!deletion.ok() && !absl::IsNotFound(deletion.status())) co_return deletion.status();
-  const bool was_deleted = has_tombstone || deletion.ok();
+  const auto is_evidence = [&](const Record& record) {
+    return !predates_abandonment(store, make_bucket_key(operation.get_name().bucket), record);
+  };
+  const bool was_deleted =
+      (has_tombstone && is_evidence((*writer)->get_previous_record())) ||
+      (deletion.ok() && is_evidence(*deletion) && !predates_abandonment(store, deletion_key, *deletion));
   if (was_deleted) {
     if (Status status = co_await abort_orphaned_uploads(operation); !status.ok()) co_return status;
   }

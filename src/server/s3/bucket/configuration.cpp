@@ -19,6 +19,11 @@ Result<ConfigurationId> parse_configuration_key(std::string_view key) {
                          Duration(static_cast<Duration::rep>(*time))};
 }
 
+// The base is the tenant's write. The conditional ones after it store the cursors of lifecycle passes.
+bool is_configuration_in_effect(const TenantStore& store, std::string_view key, const Record& record) {
+  return record.exists && record.get_rank().position.base.epoch >= store.get_abandonment_epoch(key);
+}
+
 Status check_upgrade_finalized(const TenantStore& store, std::string_view feature) {
   if (store.has_format4()) return absl::OkStatus();
   return make_error(kNotImplemented, fmt::format("{} can be stored only after `tierq upgrade finalize`", feature));

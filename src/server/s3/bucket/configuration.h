@@ -22,6 +22,10 @@ inline constexpr std::string_view kConfigurationKeyPrefix = "c";
 Bytes make_configuration_key(const ConfigurationId& id);
 Result<ConfigurationId> parse_configuration_key(std::string_view key);
 
+// Whether `record`, which was just read under `key`, has a configuration that may take effect. One from before the
+// abandonment of its group may not, because the tenant may have revoked it in a write that is lost.
+bool is_configuration_in_effect(const TenantStore& store, std::string_view key, const Record& record);
+
 // Fails with NotImplemented while a gateway of 0.6.0 may run, which would ignore `feature`.
 Status check_upgrade_finalized(const TenantStore& store, std::string_view feature);
 

@@ -76,10 +76,14 @@ Task<Result<Response>> get_configuration(Operation& operation, ConfigurationType
   const Result<Bytes> key = co_await find_configuration_key(operation, type.kind);
   if (!key.ok()) co_return key.status();
   const Result<Record> record = co_await operation.store.head_object(*key);
-  if (absl::IsNotFound(record.status()))
+  const bool is_disabled = record.ok() && !is_configuration_in_effect(operation.store, *key, *record);
+  if (absl::IsNotFound(record.status()) || (is_disabled && type.kind == ConfigurationKind::kCors))
     co_return make_error(type.absence_error, fmt::format("the bucket has no {}", type.name));
-  const Result<T> value = record.ok() ? decode_stored<T>(record->metadata) : record.status();
+  Result<T> value = record.ok() ? decode_stored<T>(record->metadata) : record.status();
   if (!value.ok()) co_return value.status();
+  if constexpr (std::same_as<T, Lifecycle>) {
+    for (LifecycleRule& rule : value->rules) rule.is_enabled = rule.is_enabled && !is_disabled;
+  }
   XmlWriter xml(root_name);
   add_value(xml.get_root(), *value);
   co_return make_xml_response(xml);

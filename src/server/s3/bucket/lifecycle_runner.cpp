@@ -53,12 +53,14 @@ class LifecycleRunner::Pass {
 
   // Call after the listing, so that a listed key is not that of a later bucket.
   Task<Status> check_rules_current() {
-    const Result<Record> record = co_await store_.read_record(make_configuration_key(id_));
+    const Bytes key = make_configuration_key(id_);
+    const Result<Record> record = co_await store_.read_record(key);
     if (!record.ok()) co_return record.status();
     const Result<bool> has_bucket = co_await check_bucket_current(store_, runner_.buckets_, id_);
     if (!has_bucket.ok()) co_return has_bucket.status();
-    co_return *has_bucket && record->version == version_ ? absl::OkStatus()
-                                                         : absl::AlreadyExistsError("the lifecycle rules have changed");
+    co_return *has_bucket && record->version == version_&& is_configuration_in_effect(store_, key, *record)
+        ? absl::OkStatus()
+        : absl::AlreadyExistsError("the lifecycle rules have changed");
   }
 
   Task<Result<std::optional<Bytes>>> visit_page_with_retries(LifecycleCursor cursor) {
@@ -222,7 +224,8 @@ Task<Status> LifecycleRunner::list_configurations(TenantStore& store, TenantStat
 Task<Status> LifecycleRunner::visit_rules(TenantStore& store, Bytes key, Observation& observation) {
   const Result<Record> record = co_await store.read_record(key);
   if (!record.ok()) co_return record.status();
-  if (!record->exists) co_return absl::NotFoundError("the rules were deleted");
+  if (!is_configuration_in_effect(store, key, *record))
+    co_return absl::NotFoundError("the rules were deleted or disabled");
   Result<Lifecycle> lifecycle = decode_stored<Lifecycle>(record->metadata);
   const Result<ConfigurationId> id = parse_configuration_key(key);
   if (!lifecycle.ok() || !id.ok()) co_return id.ok() ? lifecycle.status() : id.status();

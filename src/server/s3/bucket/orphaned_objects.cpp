@@ -24,21 +24,27 @@ class OrphanClassifier {
     std::string name = parse_object_key(object_key).bucket;
     const Result<BucketIdentity> bucket = co_await buckets.find_bucket(store, name);
     if (!bucket.ok()) co_return bucket.status();
-    co_return OrphanClassifier(std::move(name), *bucket);
+    const Epoch abandonment_epoch = store.get_abandonment_epoch(make_bucket_key(name));
+    co_return OrphanClassifier(std::move(name), *bucket, abandonment_epoch);
   }
 
-  // Whether `record` is from before a time at which the bucket's name was seen empty.
-  [[nodiscard]] bool is_old(const Record& record) const { return record.version.epoch < bucket_.first_own_epoch; }
+  // Whether `record` is from before a time at which the bucket's name was seen empty. Before an abandonment, it may
+  // belong to a bucket that came after the surviving tombstone, and whose record is lost.
+  [[nodiscard]] bool is_old(const Record& record) const {
+    return record.version.epoch >= abandonment_epoch_ && record.version.epoch < bucket_.first_own_epoch;
+  }
 
   Task<Result<bool>> check_orphaned(TenantStore& store, const Record& record) {
     const Duration creation_time = find_bucket_creation_time(record).value_or(bucket_.creation_time);
     if (creation_time == bucket_.creation_time) co_return false;
     if (is_old(record)) co_return true;
     if (!deleted_creation_time_) {
-      const auto reader = co_await store.open_unchecked_object(make_deleted_bucket_key(name_), ReadIntent::kRecord);
+      const Bytes key = make_deleted_bucket_key(name_);
+      const auto reader = co_await store.open_unchecked_object(key, ReadIntent::kRecord);
       if (!reader.ok() && !absl::IsNotFound(reader.status())) co_return reader.status();
       Result<BucketMetadata> deleted = BucketMetadata{};
-      if (reader.ok()) deleted = decode_stored<BucketMetadata>((*reader)->get_record().metadata);
+      if (reader.ok() && !predates_abandonment(store, key, (*reader)->get_record()))
+        deleted = decode_stored<BucketMetadata>((*reader)->get_record().metadata);
       if (!deleted.ok()) co_return deleted.status();
       deleted_creation_time_ = deleted->creation_time;
     }
@@ -46,10 +52,12 @@ class OrphanClassifier {
   }
 
  private:
-  OrphanClassifier(std::string name, BucketIdentity bucket) : name_(std::move(name)), bucket_(bucket) {}
+  OrphanClassifier(std::string name, BucketIdentity bucket, Epoch abandonment_epoch)
+      : name_(std::move(name)), bucket_(bucket), abandonment_epoch_(abandonment_epoch) {}
 
   std::string name_;
   BucketIdentity bucket_;
+  Epoch abandonment_epoch_;                        // Of the group of the bucket's key.
   std::optional<Duration> deleted_creation_time_;  // Set once it is read. Zero if no deletion is recorded.
 };
 
@@ -72,6 +80,8 @@ Task<Result<bool>> check_listed_object(TenantStore& store, OrphanClassifier& cla
 
 // `deletion` is the record of a bucket's deletion, after which no write to that bucket can apply any more.
 Task<Status> collect_deleted_bucket(TenantStore& store, const KeyedRecord& deletion) {
+  if (predates_abandonment(store, deletion.key, deletion.record))
+    co_return co_await delete_orphan(store, deletion.key, deletion.record.version);
   const Result<BucketMetadata> bucket = decode_stored<BucketMetadata>(deletion.record.metadata);
   if (!bucket.ok()) co_return bucket.status();
   const std::string name = deletion.key.substr(kDeletedBucketKeyPrefix.size());
@@ -105,6 +115,10 @@ Task<Status> collect_deleted_bucket(TenantStore& store, const KeyedRecord& delet
 
 }  // namespace
 
+bool predates_abandonment(const TenantStore& store, std::string_view key, const Record& record) {
+  return record.version.epoch < store.get_abandonment_epoch(key);
+}
+
 Task<Result<bool>> check_orphaned(TenantStore& store, BucketCache& buckets, const Bytes& key, const Record& record) {
   if (!key.starts_with(kObjectKeyPrefix) || !find_bucket_creation_time(record)) co_return false;
   Result<OrphanClassifier> classifier = co_await OrphanClassifier::load(store, buckets, key);
@@ -118,8 +132,10 @@ Task<Status> delete_orphan(TenantStore& store, const Bytes& key, Version version
 }
 
 Task<Status> delete_if_bucket_deleted(TenantStore& store, const ObjectName& name, Version version) {
-  const Result<Record> tombstone = co_await store.read_tombstone(make_bucket_key(name.bucket));
-  if (!tombstone.ok() || !tombstone->is_tombstone()) co_return tombstone.status();
+  const Bytes key = make_bucket_key(name.bucket);
+  const Result<Record> tombstone = co_await store.read_tombstone(key);
+  if (!tombstone.ok() || !tombstone->is_tombstone() || predates_abandonment(store, key, *tombstone))
+    co_return tombstone.status();
   co_return co_await delete_orphan(store, make_object_key(name), version);
 }
 

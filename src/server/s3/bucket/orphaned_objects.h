@@ -7,6 +7,9 @@
 // also goes missing when its group loses its records. Its objects then stay, and belong to the next bucket of the name.
 namespace tierq::s3 {
 
+// If true, `record` is no evidence of a deletion, because a later write of `key` may be lost.
+bool predates_abandonment(const TenantStore& store, std::string_view key, const Record& record);
+
 // Call after reading `record`. False unless `key` is an object's.
 Task<Result<bool>> check_orphaned(TenantStore& store, BucketCache& buckets, const Bytes& key, const Record& record);
 

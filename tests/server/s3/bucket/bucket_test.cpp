@@ -140,5 +140,26 @@ TEST_F(BucketTest, PagedListingsMatchAModel) {
   }
 }
 
+class RecreatedBucketTest : public testing::Test, public ServiceFixture {};
+
+// The survivors of the bucket's group have only the tombstone of an earlier bucket with its name.
+TEST_F(RecreatedBucketTest, CreateBucketAfterAnAbandonmentRestoresTheObjectsAndUploads) {
+  ASSERT_EQ(get_outcome({"DELETE", "/bucket"}), "204");
+  ASSERT_EQ(get_outcome({"PUT", "/bucket"}), "200");
+  ASSERT_EQ(get_outcome({"PUT", "/bucket/key", "data"}), "200");
+  const std::string upload = simulator.run_task(create_upload("/bucket/upload"));
+  const RequestContext context{
+      .tenant = 1, .deadline = kNever, .expected_version = store.get_record(1, make_bucket_key("bucket")).version};
+  ASSERT_TRUE(simulator.run_task(store.delete_object(context, make_bucket_key("bucket"))).ok());
+  simulator.run_for(store.write_timeout);
+  store.abandonment_epoch = store.get_write_epochs().current;
+  ASSERT_EQ(get_outcome({"HEAD", "/bucket"}), "NoSuchBucket");
+
+  ASSERT_EQ(get_outcome({"PUT", "/bucket"}), "200");
+  EXPECT_EQ(run_call({"GET", "/bucket/key"}).body, "data");
+  EXPECT_EQ(run_call({"GET", "/bucket"}).get_value("//Key"), "key");
+  EXPECT_EQ(get_outcome({"GET", upload}), "200");
+}
+
 }  // namespace
 }  // namespace tierq::s3

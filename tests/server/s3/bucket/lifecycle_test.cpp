@@ -58,6 +58,18 @@ class LifecycleTest : public testing::Test, public RaceFixture {
   std::vector<std::string> list_keys() { return run_call({"GET", "/bucket"}).get_values("//Key"); }
 };
 
+TEST_F(LifecycleTest, RulesFromBeforeTheAbandonmentOfTheirGroupDeleteNothing) {
+  put_rule("", kOneDay);
+  put_objects(3);
+  simulator.run_for(12h);  // The passes store their cursors in later epochs than that of the rules.
+  store.abandonment_epoch = 2;
+  simulator.run_for(72h);
+  EXPECT_EQ(list_keys().size(), 3);
+  put_rule("", kOneDay);
+  simulator.run_for(1min);
+  EXPECT_EQ(list_keys().size(), 0);
+}
+
 TEST_F(LifecycleTest, ExpiresOldObjectsAndUploadsWithThePrefixAfterRestarts) {
   put_rule("<Prefix>tmp/</Prefix>", std::string(kOneDay) +
                                         "<AbortIncompleteMultipartUpload><DaysAfterInitiation>1</DaysAfterInitiation></"
