@@ -586,7 +586,7 @@ TEST_F(CliTest, ACrashWritesItsStack) {
       << output;
   ASSERT_EQ(kill(list_running_processes()["gateway-0"]["pid"], SIGABRT), 0);
   while (list_running_processes().contains("gateway-0")) continue;
-  EXPECT_EQ(run_script("find \"$DIR\" -name gateway-0.log -exec cat {} +"), 0);
+  EXPECT_EQ(run_script("cat \"$DIR/gateway-0/log\""), 0);
   EXPECT_THAT(output, testing::AllOf(HasSubstr("SIGABRT received"), HasSubstr("tierq::cli::")));
 }
 
