@@ -9,6 +9,7 @@ Short output stays in the buffer of `stdout` until the exit, where nothing check
 ## Fix
 The program flushes before it exits, and fails if the stream has an error. Its terminate handler makes the same check first, so that none of the many calls of `fmt::print` needs one.
 Abseil's failure handler writes the stack of every crash, abort and uncaught exception to stderr, which is the log of a role. It also claims SIGTERM, which is reset.
+Its own unwinder gave one frame in the test, because it follows frame pointers and the C library has none. It now uses `backtrace`.
 
 The gateway's exit has not been reproduced.
 

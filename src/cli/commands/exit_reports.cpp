@@ -1,8 +1,11 @@
 #include "cli/commands/exit_reports.h"
 
 #include <absl/debugging/failure_signal_handler.h>
+#include <absl/debugging/stacktrace.h>
 #include <absl/debugging/symbolize.h>
+#include <execinfo.h>
 
+#include <algorithm>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
@@ -11,9 +14,24 @@
 #include "cli/commands/command.h"
 
 namespace tierq::cli {
+namespace {
+
+// Abseil's own unwinder follows frame pointers, which the C library omits. It would so end in `abort`.
+int unwind_stack(void** addresses, int* frame_sizes, int max_depth, int /*skip_count*/, const void* /*context*/,
+                 int* dropped_count) {
+  const int depth = backtrace(addresses, max_depth);
+  if (frame_sizes != nullptr) std::fill_n(frame_sizes, depth, 0);
+  if (dropped_count != nullptr) *dropped_count = 0;
+  return depth;
+}
+
+}  // namespace
 
 void install_exit_reports(const char* program_path) {
   absl::InitializeSymbolizer(program_path);
+  void* address = nullptr;
+  backtrace(&address, 1);  // The first call loads libgcc, which a signal handler must not do.
+  absl::SetStackUnwinder(unwind_stack);
   absl::InstallFailureSignalHandler({});
   (void)std::signal(SIGTERM, SIG_DFL);  // Abseil counts it as a failure.
   // `fmt::print` throws if its write fails, and an exception in a task terminates the process.

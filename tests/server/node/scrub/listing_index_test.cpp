@@ -33,6 +33,7 @@ TEST_F(ListingIndexTest, ACollectionKeepsTheEntriesOfSlotsThatMovedToADiskWhichH
   expect_ok(change_disk(0, DiskAction::kDrain));
   run_for(2s);
   expect_whole();
+  expect_ok(change_disk(0, DiskAction::kDetach));  // The slots would otherwise return to it.
   expect_ok(call_node(0, InjectFault{FaultKind::kFailDisk, 1}).status());
   run_for(config_.node.collection_delay);
   EXPECT_EQ(count_index_entries(0), kKeyCount);
