@@ -34,6 +34,9 @@ class NodeProber {
   // Whether `node`, which is in the map, was found unreachable at the address there.
   [[nodiscard]] bool is_unreachable(NodeId node) const;
 
+  // Whether other processes have lately kept failing to reach `node`.
+  [[nodiscard]] bool is_suspected(NodeId node) const;
+
   // Names each unreachable node that still sends heartbeats, and its address. Further elements explain the failures to
   // reach nodes that are up. See `attribute_failures`.
   [[nodiscard]] std::vector<std::string> describe_unreachable_nodes() const;
@@ -57,8 +60,6 @@ class NodeProber {
     TimePoint report_time;
     std::map<FailureReporter, TimePoint> reporters;  // With the time of their last report.
   };
-
-  [[nodiscard]] bool is_suspected(NodeId node) const;
 
   // With `needs_reference`, a failure counts only if another node answers, so a fault of this process blames nobody.
   Task<> probe_target(Target target, bool needs_reference);
