@@ -12,6 +12,9 @@ The node was never silent, since its replies kept arriving, seconds late. So eac
 
 A member is late after 40 ms, and four times as long as at least two others took. At most a third of the nodes can be late. A late node whose socket is full gets no shards, which would otherwise pile up to the 128 MiB that end a connection.
 
+My first version also repeated every overdue shard read at a late node without the budget. `SlowLink.ReadsAreNotRepeated` then measured 3.4% of extra disk time, above its 3%: six nodes with a round trip of 80 ms were late, but not stalled.
+Such a read is now repeated for free only after 400 ms.
+
 On real processes, at a load average of 100, 1 of 12,000 reads took 1.0 s, and the worst window completed 1,994 of 2,000.
 
 **Cost.** Every 2 s, the lookups that find the budget empty wait 40 ms for the node again.

@@ -72,7 +72,8 @@ class Server::Session final : public ConnectionHandler {
   }
 
   void handle_partial_frame(std::size_t byte_count) override {
-    if (byte_count > 0 && !anonymous_entry_) report_progress();
+    // A tenant's own client may take any frame for the reply to its call.
+    if (byte_count > 0 && !anonymous_entry_ && !is_tenant_) report_progress();
     const bool is_changed = std::exchange(partial_frame_size_, byte_count) != byte_count;
     if (is_tenant_ && is_changed && server_.on_partial_frame_) server_.on_partial_frame_(id_, byte_count);
     if (!anonymous_entry_) return;

@@ -22,6 +22,10 @@ constexpr Duration kOverdueSlack = 4ms;
 constexpr int kRepairOverdueFactor = 10;
 constexpr Duration kRepairOverdueSlack = 2s;
 
+// A read at a late node is repeated without the retry budget after this many suspect timeouts. Unlike a lookup, it
+// costs disk time, which a merely distant node does not justify.
+constexpr int kLateReadFactor = 10;
+
 // A holder whose reply is corrupt is asked again: it then marks a corrupt shard, or resends an intact one.
 constexpr int kMaxMismatchCount = 3;
 
@@ -220,11 +224,16 @@ class ReadRound {
       } else if (read.overdue_time > now) {
         check_time = std::min(check_time, read.overdue_time);
       } else if (read.state == State::kActive &&
-                 (is_node_late(maps_, read.holder.location.disk.node) || maps_.get_retry_budget().try_spend())) {
+                 (is_stalled_at_late_node(read, now) || maps_.get_retry_budget().try_spend())) {
         read.state = State::kOverdue;
       }
     }
     return check_time;
+  }
+
+  [[nodiscard]] bool is_stalled_at_late_node(const Read& read, TimePoint now) const {
+    return now - read.start_time >= kLateReadFactor * get_suspect_timeout(maps_) &&
+           is_node_late(maps_, read.holder.location.disk.node);
   }
 
   // On a slow link, the abandoned replies are probably queued behind the others. Another attempt would queue behind
