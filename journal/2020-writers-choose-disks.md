@@ -23,4 +23,4 @@ each with what it knows beyond the map. A member whose disk is full or has faile
 
 **Tests.** `DiskProtectionTest.*`, and the [campaign](2025-the-protection-campaign.md). Six of those tests concern this file and fail without the fix.
 
-**Cost.** `ok-to-stop`, `maintenance` and `rollout` now refuse beside a full or unreachable node. They learn of a cut link only when the status does, after a few seconds of failed calls.
+**Cost.** `ok-to-stop`, `maintenance` and `rollout` no longer count a full, unreachable or drained node. They learn of a cut link only when the status does, after a few seconds of failed calls.

@@ -159,6 +159,9 @@ struct ClusterStatus {
   std::optional<double> growth_bytes_per_second;
   std::optional<double> days_until_full;  // Of the first node to fill up. No value without growth.
   double deliverable_fraction = 1;        // Of `capacity`, with the slots where they are now.
+
+  std::uint64_t incomplete_object_count = 0;  // Objects that have lost the record of a tail stripe or a part.
+  std::uint32_t unaudited_group_count = 0;    // Groups that may have further ones, after an abandonment.
 };
 
 struct NodeStatus {

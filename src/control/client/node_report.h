@@ -123,6 +123,10 @@ struct NodeReport {
   std::vector<UncertainSlot> uncertain_slots;  // Of any member of the node's groups.
 
   bool is_ready_for_split = false;  // The node has prepared the split that is pending in `map_epoch`.
+
+  // Of the groups that the node's `ReferenceAuditor` is responsible for.
+  std::uint32_t incomplete_object_count = 0;
+  std::uint32_t unaudited_group_count = 0;  // Since the last abandonment.
 };
 
 }  // namespace tierq

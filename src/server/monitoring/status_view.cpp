@@ -35,6 +35,7 @@ Health assess_health(const ClusterStatus& status) {
   if (status.group_count == 0) problems.emplace_back("no groups until initial_nodes nodes are up");
   add_count(count_groups(kCriticalMissingCount + 1, kGroupSize + 1), "group", "with too few shards to read");
   add_count(count_groups(kCriticalMissingCount, kCriticalMissingCount + 1), "group", "without redundancy");
+  add_count(status.incomplete_object_count, "object", "without a stripe or a part");
   if (status.gateway_count == 0) problems.emplace_back("no gateway is running");
   if (status.is_degraded) {
     std::string excess = fmt::format("{:.0f}% of the capacity", 100 * kMaxReservedFraction);
@@ -56,6 +57,7 @@ Health assess_health(const ClusterStatus& status) {
   if (const std::optional<ZoneOutlook>& zone = status.outlook.zone; zone && zone->has_enough_zones)
     add_count(zone->unprotected_zones.size(), "zone", "unprotected");
   add_count(status.unchecked_slot_count, "group member", "catching up");
+  add_count(status.unaudited_group_count, "group", "not yet checked for incomplete objects");
   if (status.is_repair_late) problems.emplace_back("repair_deadline cannot be met");
   add_count(status.failed_disks.size(), "disk", "failed");
   add_count(status.full_disks.size(), "disk", "full");

@@ -46,6 +46,7 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
                 [this] {
                   environment_.metadata.last_scrub_time = state_.runtime.get_wall_time().time_since_epoch();
                   auditor_.request_full_audit();
+                  reference_auditor_.request_full_audit();
                   save_metadata();
                 }),
       sweeper_(state_, merger_, collector_, inventory_, auditor_, environment_.request_heartbeat) {
@@ -92,6 +93,7 @@ void NodeServices::handle_map_change(const MapChanges& changes) {
   merge_service_.handle_map_change(changes);
   voted_epochs_.handle_map_change();
   inventory_.handle_map_change();
+  reference_auditor_.handle_map_change(changes);
   purger_.handle_map_change();
   sweeper_.handle_map_change(changes);
 }
@@ -171,6 +173,7 @@ void NodeServices::fill_report(NodeReport& report) {
     report.repair_times.push_back(stats.service_time[static_cast<std::size_t>(IoClass::kRepair)]);
   }
   substitutes_.describe_requests(report);
+  reference_auditor_.describe_results(report);
   report.activity.queued_count = static_cast<std::uint32_t>(disks_.get_queued_count());
   for (const auto& [group, membership] : memberships_.get_memberships()) {
     report.swept_epoch = std::min(report.swept_epoch, membership->swept_epoch);

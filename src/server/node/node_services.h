@@ -13,6 +13,7 @@
 #include "server/node/gc/sweeper.h"
 #include "server/node/gc/tail_stripe_collector.h"
 #include "server/node/repair/repairer.h"
+#include "server/node/scrub/reference_auditor.h"
 #include "server/node/scrub/scrubber.h"
 #include "server/node/service/import_service.h"
 #include "server/node/service/pending_proposals.h"
@@ -98,6 +99,7 @@ class NodeServices {
   MergeQueue merge_queue_;
   Repairer repairer_;
   Auditor auditor_;
+  ReferenceAuditor reference_auditor_{state_};
   Scrubber scrubber_;
   ShardMigrator migrator_{state_};
   Sweeper sweeper_;

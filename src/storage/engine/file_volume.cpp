@@ -213,9 +213,9 @@ class OpenFile final : public VolumeFile {
     const int flags = fcntl(file_.get(), F_GETFL);
     if (fcntl(file_.get(), F_SETFL, flags | O_DIRECT) != 0) drop_cached_range(begin, block_bytes);
     const ssize_t count = pread(file_.get(), blocks, block_bytes, static_cast<off_t>(begin));
-    const Status status = count < 0 && errno == EINVAL
-                              ? absl::UnimplementedError(name_ + " refuses direct reads of 4 KiB blocks")
-                              : check_call(count);
+    Status status = count < 0 && errno == EINVAL
+                        ? absl::UnimplementedError(name_ + " refuses direct reads of 4 KiB blocks")
+                        : check_call(count);
     fcntl(file_.get(), F_SETFL, flags);
     if (!status.ok()) return status;
     const std::string_view content(static_cast<const char*>(blocks), static_cast<std::size_t>(count));

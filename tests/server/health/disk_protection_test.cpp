@@ -135,6 +135,14 @@ TEST_F(DiskProtectionTest, StopCheckCountsANodeThatAGatewayCannotReachAsAbsent) 
   EXPECT_THAT(get_message(run_task(cluster_->get_admin().set_maintenance(1, 1h))), HasSubstr("must not stop"));
 }
 
+TEST_F(DiskProtectionTest, StopCheckDoesNotRelyOnADrainedNodeThatNoGatewayCalls) {
+  start_with_nodes(10);
+  expect_ok(change_node(9, NodeAction::kDrain));
+  ASSERT_TRUE(wait_until_drained(9));
+  EXPECT_THAT(find_obstacle({0, 1}), HasSubstr("fewer than 8 nodes"));
+  EXPECT_EQ(find_obstacle({0, 9}), "");
+}
+
 // The repair of the moving slots takes long, because the reads of their migration source do.
 TEST_F(DiskProtectionTest, DrainIntoTheLargestRackNamesThatRackAndProtectsNewWrites) {
   start_with_labels("aaabbbcccc", &SimCluster::set_rack);

@@ -1,7 +1,10 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "control/placement/salvage.h"
 #include "server/health/health_fixture.h"
+#include "server/monitoring/status_view.h"
+#include "server/s3/schema.h"
 #include "storage/store/key_location.h"
 
 namespace tierq {
@@ -93,6 +96,76 @@ TEST_F(LostGroupTest, AGroupWithoutSurvivorsStartsEmptyOnceItsNodesAreDeclaredLo
   run_for(20s);
   EXPECT_EQ(count_listed_keys(), remaining_count);
   expect_full_service();
+}
+
+// The parameter selects multipart objects instead of those of three stripes.
+class IncompleteObjectTest : public LostGroupTest, public testing::WithParamInterface<bool> {
+ protected:
+  static constexpr std::uint64_t kObjectCount = 24;
+  static constexpr Layout kLargeLayout{300, 3 * kStripeSize};
+
+  static Bytes make_key(std::uint64_t index) { return s3::make_object_key({"bucket", std::to_string(index)}); }
+  static Bytes make_part_key(std::uint64_t index) { return s3::make_part_key({{1, index}, 1, {1, 1}}); }
+
+  void write_object(std::uint64_t index) {
+    expect_ok(try_put(GetParam() ? make_part_key(index) : make_key(index), std::nullopt, kLargeLayout));
+    if (!GetParam()) return;
+    const Bytes manifest = s3::encode_stored(s3::Manifest{{.part_number = 1, .attempt_id = {1, 1}}});
+    const auto writer =
+        run_task(get_objects().create_object(make_context(), make_key(index), Layout::for_size(manifest.size())));
+    expect_ok(run_task(writer.value()->write_stripe(0, manifest, get_deadline())));
+    const s3::ObjectMetadata metadata{.part_count = 1, .upload_id = {1, index}};
+    expect_ok(run_task(writer.value()->commit(s3::encode_stored(metadata), get_deadline())));
+  }
+
+  // Fails with kNotFound if `key` does not exist.
+  Status read_object(const Bytes& key) {
+    const auto reader = run_task(get_objects().open_object(make_context(), key));
+    if (!reader.ok()) return reader.status();
+    for (std::uint32_t stripe = 0; stripe < (*reader)->get_record().get_object_layout().get_stripe_count(); ++stripe) {
+      if (!run_task((*reader)->read_stripe(stripe, get_deadline())).ok())
+        return absl::DataLossError("a stripe is lost");
+    }
+    return absl::OkStatus();
+  }
+
+  std::vector<Bytes> list_incomplete_keys() {
+    std::vector<Bytes> keys;
+    for (std::uint64_t index = 0; index < kObjectCount; ++index) {
+      const Status status = read_object(make_key(index));
+      if (absl::IsNotFound(status)) continue;
+      if (!status.ok() || (GetParam() && !read_object(make_part_key(index)).ok())) keys.push_back(make_key(index));
+    }
+    return keys;
+  }
+
+  std::string fetch_health() { return monitoring::format_health(fetch_status()); }
+};
+INSTANTIATE_TEST_SUITE_P(, IncompleteObjectTest, testing::Bool());
+
+TEST_P(IncompleteObjectTest, HealthIsCriticalUntilTheObjectsThatLostAStripeOrAPartAreReplaced) {
+  config_.reports_usage = true;
+  start_with_small_objects();
+  for (std::uint64_t index = 0; index < kObjectCount; ++index) write_object(index);
+  // The gateway would otherwise commit its last writes again.
+  expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0)));
+  const ClusterMap map = fetch_map();
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+    if (map.nodes[node].cell == 0) restart_node(node, RestartDisk::kEmpty);
+  }
+  run_for(15s);
+  expect_ok(abandon_all_groups());
+  EXPECT_FALSE(wait_until([&] { return fetch_health() == "healthy"; }, 40s));
+  const std::vector<Bytes> keys = list_incomplete_keys();
+  ASSERT_GT(keys.size(), 1);
+  const std::string expected_health = fmt::format("critical: {} objects without a stripe or a part", keys.size());
+  EXPECT_EQ(fetch_health(), expected_health);
+
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) restart_node(node);
+  expect_ok(cluster_->wait_until_settled());
+  EXPECT_THAT(fetch_health(), HasSubstr(expected_health));
+  for (const Bytes& key : keys) expect_ok(try_put(key));
+  EXPECT_TRUE(wait_until([&] { return fetch_health() == "healthy"; })) << fetch_health();
 }
 
 TEST_F(LostGroupTest, ATemporaryMemberIsASurvivorAndReturnsItsSlotAfterTheAbandonment) {

@@ -180,6 +180,8 @@ void HealthMonitor::describe_nodes(ClusterStatus& status) const {
     if (report == nullptr) continue;
     status.repair_backlog_bytes += report->repair_backlog_bytes;
     status.rebalance_backlog_bytes += report->rebalance_backlog_bytes;
+    status.incomplete_object_count += report->incomplete_object_count;
+    status.unaudited_group_count += report->unaudited_group_count;
     if (!report->is_speed_measured) ++status.unmeasured_node_count;
     status.verification_age = std::max(status.verification_age, report->verification_age);
     // Version 0.6.0 begins a pass only once it is overdue, and the warning would hold up a rolling upgrade.

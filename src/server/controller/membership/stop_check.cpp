@@ -26,7 +26,11 @@ class StopCheck {
       : map_(map),
         reports_(reports),
         is_stopped_(map.nodes.size()),
+        is_member_(map.nodes.size()),
         is_cluster_full_(check_cluster_full(map, reports)) {
+    for (const Group& group : map.groups) {
+      for (const DiskId disk : group.disks) is_member_[disk.node] = true;
+    }
     for (const MaintenanceTable::Entry& entry : maintenance.entries) {
       if (entry.node < is_stopped_.size()) is_stopped_[entry.node] = true;
     }
@@ -47,8 +51,8 @@ class StopCheck {
     if (verdict.blocked_group_count > 1)
       verdict.obstacle += fmt::format(" ({} groups are blocked in all)", verdict.blocked_group_count);
     if (verdict.obstacle.empty() && lacks_writable_nodes()) {
-      verdict.obstacle = fmt::format("fewer than {} nodes with free space would be left to store a write's shards",
-                                     kMinWriteNodeCount);
+      verdict.obstacle = fmt::format(
+          "fewer than {} nodes with slots and free space would be left to store a write's shards", kMinWriteNodeCount);
     }
     return verdict;
   }
@@ -56,9 +60,10 @@ class StopCheck {
  private:
   [[nodiscard]] bool is_running(DiskId disk) const { return map_.is_disk_up(disk) && !is_stopped_[disk.node]; }
 
+  // No gateway calls a node without slots, so none would report that it cannot reach it.
   [[nodiscard]] bool lacks_writable_nodes() const {
     const auto is_available = [this](DiskId disk) {
-      return !is_stopped_[disk.node] && (is_cluster_full_ || !reports_.is_full(disk));
+      return !is_stopped_[disk.node] && is_member_[disk.node] && (is_cluster_full_ || !reports_.is_full(disk));
     };
     return !map_.groups.empty() && count_target_nodes(map_, is_available) < kMinWriteNodeCount;
   }
@@ -140,6 +145,7 @@ class StopCheck {
   const ClusterMap& map_;
   const ReportTable& reports_;
   std::vector<bool> is_stopped_;  // By node. Also set if other processes cannot reach it.
+  std::vector<bool> is_member_;   // By node: of any group.
   bool is_cluster_full_;
 };
 
