@@ -23,11 +23,16 @@ With fewer sources than a read quorum, a later confirmed write wins. A read igno
   sources lack, which also makes the member finish it within seconds. The model's `READ_FROM_FIVE` shows the stale read otherwise.
 - I assumed that the conditional write was on seven members. The new model failed with six missing: a holder of the interrupted write answered its commit as if it had stored it, so it could be on five. Such a holder now refuses (`HOLDER_VOTES`).
 
-**What remains.** Both follow from the code; I have no run of either.
-- A restarted member whose sources all have the record does not mark it. That takes six holders. If five of them restart and a client reads the unanswered write, and exactly four of them are then missing while the other three members
-  have not merged since, the write is dropped although it was read. No acknowledged write is affected.
-- A merge still waits for silent members if two interrupted writes of one key have different holders, or if the record is outdated and the sources have restarted without voting since. The alternative is to take a record whose shards may be gone.
+- I assumed that the marking by merges was enough. A restarted member whose five sources all have the record sees no difference, so six restarted holders returned it. A member now reports every unconfirmed record from before its start as
+  awaiting confirmation, until one of its merges has had seven members. Doing that for good would be simpler, but after a power loss the keys of the writes in flight would need seven members for hours.
 
-**Tests.** `DisputedRecordTest.*`, `InterruptedWriteTest.FencedRecordDoesNotKeepAReplacementFromVoting` and `RestartedHolderStillAwaitsItsConfirmation`, `spec/abandoned_write.pml`, and the campaign's part `interruptions`.
+**What remains.** A merge still waits for silent members, and so withholds its vote for all keys, in two cases. One is two fenced, interrupted writes of one key with different holders, beside three missing members
+(`KnownIssueInterruptedWrite.*`). The holders of the higher one may have had the lower one, so it may have been read, and its shards may also be gone: neither choice is safe. The other, from reading the code, is an outdated record
+whose sources have all restarted without voting since. Both end when a silent member returns or goes out.
 
-**Cost.** No format or message changes. A conditional write beside two holders needs all seven other members until the holders have dropped the record. A node of 0.7.0 keeps the old rule.
+**Tests.** `DisputedRecordTest.*`, `InterruptedWriteTest.FencedRecordDoesNotKeepAReplacementFromVoting`, `RestartedHolderStillAwaitsItsConfirmation` and `NoReadReturnsItFromSixRestartedHolders`, and `spec/abandoned_write.pml`.
+The campaign's new part `interruptions` fails 115 of seeds 1 to 120 on 0.7.0: 8 undone writes, 26 outages, 43 late imports and 38 late proposals. Its first version found neither of the first two: the writers waited so long before
+their commits that they probed the disks first, and sent nothing.
+
+**Cost.** No format or message changes. A conditional write beside two holders needs all seven other members until the holders have dropped the record. A restart no longer makes the key of an interrupted write readable from five or six members.
+A node of 0.7.0 keeps the old rules.

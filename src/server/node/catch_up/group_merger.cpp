@@ -192,6 +192,7 @@ Task<Status> GroupMerger::merge_group(MembershipPtr membership, MergeScope scope
 }
 
 Task<Status> GroupMerger::catch_up(Membership& membership, MergeScope scope) {
+  short_groups_.erase(membership.membership_interval.group);
   Result<Comparison> comparison = Comparison{};
   if (scope == MergeScope::kDifferences)
     comparison = co_await merge_recent_changes(membership, /*stops_if_behind=*/true);
@@ -208,6 +209,8 @@ Task<Status> GroupMerger::catch_up(Membership& membership, MergeScope scope) {
   RecordStore::Batch batch;
   if (membership.state == MemberState::kJoining) node_.records.stage_sync_marker(batch, membership.membership_interval);
   if (Status status = co_await store_records(membership, std::move(batch)); !status.ok()) co_return status;
+  if (!short_groups_.contains(membership.membership_interval.group))
+    node_.unconfirmed_records.record_comparison(membership.membership_interval);
   node_.memberships.mark_synced(membership);
   voted_epochs_.record_vote(membership.membership_interval.group);
   disputed_groups_.erase(membership.membership_interval.group);
@@ -431,6 +434,8 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
   if (own_state != MemberState::kSynced && sources.may_have_earlier_quorum())
     co_return absl::UnavailableError("earlier processes of the members may still serve reads");
   result.is_partial = sources.get_source_count() + joining_nodes.size() + lost_nodes.size() < kGroupSize;
+  if (sources.get_source_count() + (own_state == MemberState::kJoining ? 1 : 0) < kCommitQuorum)
+    short_groups_.insert(request.group);
   if (own_state != MemberState::kJoining)
     result.voted_epochs.push_back(voted_epochs_.get_epochs(request.group, own_state));
   append_voted_epochs(result.replies, result.voted_epochs);

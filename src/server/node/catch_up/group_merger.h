@@ -158,6 +158,7 @@ class GroupMerger {
   VotedEpochTable& voted_epochs_;
   std::function<void(bool)> request_restart_;
   absl::btree_set<GroupId> disputed_groups_;           // Their merges wait for every member that answers.
+  absl::btree_set<GroupId> short_groups_;              // A round of their last merge had less than a commit quorum.
   absl::btree_map<Version, TimePoint> abandon_times_;  // When the node's own records first looked abandoned.
   TimePoint turn_time_ = TimePoint::min();
   TimePoint urgent_turn_time_ = TimePoint::min();

@@ -72,7 +72,7 @@ Result<ListRecords::Reply> list_node_records(const NodeState& node, const ListRe
   ListRecords::Reply reply{.page = std::move(*page),
                            .abstaining_groups = {unsynced_groups.begin(), unsynced_groups.end()}};
   for (const auto& [key, record] : reply.page.records) {
-    if (node.unconfirmed_records.is_unconfirmed(key, record.version)) reply.unconfirmed_keys.push_back(key);
+    if (node.unconfirmed_records.may_lack_commit_quorum(key, record)) reply.unconfirmed_keys.push_back(key);
   }
   reply.lacks_lease = node.maps.lacks_lease(node.runtime.now());
   reply.node_time = node.runtime.now().time_since_epoch();

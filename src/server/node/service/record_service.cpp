@@ -170,7 +170,7 @@ Status RecordService::read_record(const ReadRecord& request, const KeyLocation& 
   reply.shard = {.present = present, .wait = wait, .is_prefetched = is_prefetched, .has_wait = disk.has_waits()};
   if (request.verify || request.fence) reply.settled_epoch = node_.get_settled_epoch();
   reply.claim = claims_.find_claim(request.key);
-  reply.is_unconfirmed = node_.unconfirmed_records.is_unconfirmed(request.key, record.version);
+  reply.is_unconfirmed = node_.unconfirmed_records.may_lack_commit_quorum(request.key, record);
   reply.map_epoch = node_.maps.get_map().epoch;
   reply.awaits_commit = claims_.awaits_commit(request.key, node_.runtime.get_recent_time());
   if (fence != Version{}) reply.fence = fence;

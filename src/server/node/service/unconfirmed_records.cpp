@@ -1,9 +1,11 @@
 #include "server/node/service/unconfirmed_records.h"
 
+#include <algorithm>
 #include <vector>
 
 #include "runtime/concurrent_loop.h"
 #include "storage/protocol/record_reader.h"
+#include "storage/store/tail_stripe.h"
 
 namespace tierq {
 namespace {
@@ -14,7 +16,7 @@ constexpr Duration kConfirmationTimeout = 2s;
 constexpr Duration kLookupTimeout = 1s;
 constexpr std::size_t kMaxLookupCount = 32;
 
-// Beyond this size, the oldest entries count as confirmed, like those from before a restart.
+// Beyond this size, the oldest entries count as confirmed.
 constexpr std::size_t kMaxByteCount = 64 * kMiB;
 constexpr std::size_t kEntryOverhead = 160;
 
@@ -54,6 +56,22 @@ bool UnconfirmedRecords::is_unconfirmed(std::string_view key, Version version) c
   if (by_key_.empty()) return false;
   const auto entry = by_key_.find(key);
   return entry != by_key_.end() && entry->second->rank.version == version;
+}
+
+bool UnconfirmedRecords::may_lack_commit_quorum(std::string_view key, const Record& record) const {
+  if (is_unconfirmed(key, record.version)) return true;
+  // Every member has had a record from before `tombstone_epoch`. Version 0.6.0 confirms none.
+  const ClusterMap& map = maps_.get_map();
+  if (record.is_confirmed || record.version == Version{} || record.version.epoch < map.tombstone_epoch ||
+      !map.has_format4() || is_tail_stripe_key(key))
+    return false;
+  const Membership* membership = memberships_.find_membership(memberships_.locate_key(key).get_group());
+  if (membership == nullptr) return false;
+  const auto [group, join_epoch] = membership->membership_interval;
+  const auto compared = compared_join_epochs_.find(group);
+  const Epoch boot_epoch = map.nodes[map.groups[group].disks[membership->slot].node].boot_epoch;
+  return record.version.epoch < std::max(boot_epoch, join_epoch) &&
+         (compared == compared_join_epochs_.end() || compared->second != join_epoch);
 }
 
 void UnconfirmedRecords::erase_entry(std::list<Entry>::iterator entry) {

@@ -31,6 +31,15 @@ class UnconfirmedRecords {
 
   [[nodiscard]] bool is_unconfirmed(std::string_view key, Version version) const;
 
+  // The same for the node's stored `record`, which may also be from before the node's start. Such a record has no entry
+  // until a merge has found a member that lacks it.
+  [[nodiscard]] bool may_lack_commit_quorum(std::string_view key, const Record& record) const;
+
+  // A merge has compared all records with those of a commit quorum, and has added the ones that a member lacks.
+  void record_comparison(MembershipInterval membership_interval) {
+    compared_join_epochs_[membership_interval.group] = membership_interval.join_epoch;
+  }
+
  private:
   struct Entry {
     Bytes key;
@@ -48,6 +57,7 @@ class UnconfirmedRecords {
   ConfirmationHandler store_confirmation_;
   std::list<Entry> entries_;  // By `due_time`.
   absl::flat_hash_map<std::string_view, std::list<Entry>::iterator> by_key_;
+  absl::flat_hash_map<GroupId, Epoch> compared_join_epochs_;
   std::size_t byte_count_ = 0;
   Signal entry_signal_;
   TaskScope tasks_;

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "server/node/cluster_fixture.h"
 
 namespace tierq {
@@ -356,6 +358,45 @@ TEST_F(InterruptedWriteTest, RestartedHolderStillAwaitsItsConfirmation) {
   EXPECT_TRUE(reply->is_unconfirmed);
   run_for(5s);
   EXPECT_TRUE(call_node(kHolder, request).value().record.is_confirmed);
+}
+
+// Each restarted holder finds all its sources equal. The three other members would later take the records for
+// abandoned.
+TEST_F(InterruptedWriteTest, NoReadReturnsItFromSixRestartedHolders) {
+  constexpr NodeId kFirstHolder = 3;
+  interrupt_writes(kFirstHolder);
+  for (NodeId node = 0; node < kFirstHolder; ++node) kill_node(node);
+  for (NodeId node = kFirstHolder; node < kGroupSize; ++node) {
+    restart_node(node);
+    run_for(2s);
+  }
+  expect_ok(client_->read_key(0).status());
+  EXPECT_TRUE(absl::IsUnavailable(run_task(get_objects().head_object(make_context(), keys_[0])).status()));
+  EXPECT_TRUE(absl::IsUnavailable(run_task(get_objects().list_objects(make_context(), {"k0", "k1"}, 1)).status()));
+  restart_node(0);
+  run_for(2s);
+  expect_values("interrupted");
+}
+
+// The joining member cannot tell whether the members with the higher record have had the lower one.
+using KnownIssueInterruptedWrite = InterruptedWriteTest;
+TEST_F(KnownIssueInterruptedWrite, TwoOfOneKeyDoNotKeepAReplacementFromVoting) {
+  layout_ = {100, 4 * kKiB};
+  for (const NodeId first_holder : {5, 7}) {
+    CommitRecord commit = make_late_commit(keys_[0]);
+    commit.record.exists = true;
+    commit.record.layout = layout_;
+    deliver_commit(commit, first_holder, /*end_node=*/first_holder + 2);
+  }
+  const CommitRecord commit = make_late_commit(keys_[0]);
+  const ReadRecord fence{.key = commit.key, .group_epoch = commit.group_epoch, .fence = commit.record.version};
+  for (NodeId node = 0; node < kGroupSize; ++node) expect_ok(call_node(node, fence).status());
+  for (NodeId node = 0; node < 3; ++node) kill_node(node);
+  restart_node(0, RestartDisk::kEmpty);
+  run_for(10s);
+  Status status;
+  for (std::uint32_t key = 0; key < kKeyCount && status.ok(); ++key) status = client_->write_key(key, layout_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()) << status, "status");
 }
 
 class EvictedFenceTest : public InterruptedWriteTest {
