@@ -4,7 +4,7 @@ add_library(tierq_campaign STATIC campaign.cpp register_client.cpp storage_audit
             partition_campaign.cpp
             race_campaign.cpp availability_campaign.cpp partial_faults.cpp quota_campaign.cpp part_campaign.cpp
             volume_campaign.cpp rack_campaign.cpp zone_campaign.cpp reboot_campaign.cpp configuration_campaign.cpp
-            key_campaign.cpp)
+            key_campaign.cpp multipart_run.cpp quota_race_campaign.cpp)
 target_include_directories(tierq_campaign PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(tierq_campaign PUBLIC tierq_sim_cluster tierq_check tierq_load tierq_registry tierq_monitoring)
 
@@ -48,7 +48,7 @@ foreach(seed RANGE 1 8)
                        PROPERTIES LABELS campaign)
 endforeach()
 
-foreach(part quotas parts garbage partitions)
+foreach(part quotas quota-races parts garbage partitions)
   add_test(NAME FaultCampaign.${part} COMMAND fault_campaign --count 16 --part ${part})
   set_tests_properties(FaultCampaign.${part} PROPERTIES LABELS campaign)
 endforeach()
@@ -68,7 +68,6 @@ endforeach()
 
 # A tenant deletes objects in groups that the gateways reach, but that a partition has frozen in the usage ledger.
 foreach(seed 900360 900452)
-  add_test(NAME KnownIssueFrozenDeletes.quotas_seed_${seed} COMMAND fault_campaign --first-seed ${seed} --part quotas)
-  set_tests_properties(KnownIssueFrozenDeletes.quotas_seed_${seed}
-                       PROPERTIES LABELS campaign PASS_REGULAR_EXPRESSION "was refused below its quota")
+  add_test(NAME FaultCampaign.quotas_seed_${seed} COMMAND fault_campaign --first-seed ${seed} --part quotas)
+  set_tests_properties(FaultCampaign.quotas_seed_${seed} PROPERTIES LABELS campaign)
 endforeach()

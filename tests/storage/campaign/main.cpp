@@ -31,9 +31,9 @@ int main(int argc, char** argv) {
   app.add_option("--first-seed", first_seed, "The first seed");
   app.add_option("--count", seed_count, "The number of consecutive seeds");
   app.add_option("--part", part, "The simulation to run for each seed")
-      ->check(CLI::IsMember({"all", "faults", "devices", "logs", "splits", "outages", "racks", "zones", "reboots",
-                             "races", "availability", "partitions", "forks", "quotas", "parts", "garbage", "volumes",
-                             "configurations", "keys"}));
+      ->check(CLI::IsMember({"all",         "faults",  "devices", "logs",         "splits",         "outages", "racks",
+                             "zones",       "reboots", "races",   "availability", "partitions",     "forks",   "quotas",
+                             "quota-races", "parts",   "garbage", "volumes",      "configurations", "keys"}));
   CLI11_PARSE(app, argc, argv);
 
   bool has_failed = false;
@@ -53,6 +53,7 @@ int main(int argc, char** argv) {
     run_part("availability", tierq::campaign::run_availability_campaign);
     run_part("partitions", tierq::campaign::run_partition_campaign);
     run_part("quotas", tierq::campaign::run_quota_campaign);
+    run_part("quota-races", tierq::campaign::run_quota_race_campaign);
     run_part("parts", tierq::campaign::run_part_campaign);
     run_part("configurations", tierq::campaign::run_configuration_campaign);
     run_part("keys", tierq::campaign::run_key_campaign);

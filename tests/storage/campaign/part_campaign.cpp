@@ -1,9 +1,7 @@
 #include <map>
 
-#include "runtime/storage_keys.h"
-#include "scheduling/registry/policies.h"
+#include "storage/campaign/multipart_run.h"
 #include "storage/campaign/quota_campaign.h"
-#include "storage/campaign/s3_connection.h"
 
 namespace tierq::campaign {
 namespace {
@@ -26,10 +24,9 @@ constexpr Duration kFlagTakeoverTimeout = 90s;
 constexpr int kOutageObjectCount = 6;
 constexpr int kProbeCount = 8;
 
-class PartRun {
+class PartRun : public MultipartRun {
  public:
-  PartRun(SimCluster& cluster, Tenant tenant, Random& random)
-      : cluster_(cluster), simulator_(cluster.get_simulator()), tenant_(std::move(tenant)), random_(random) {}
+  using MultipartRun::MultipartRun;
 
   CampaignResult run_steps() {
     repeat_request({"PUT", "/bucket"}, /*may_restart=*/false);
@@ -131,17 +128,6 @@ class PartRun {
     }
   }
 
-  Status set_quota(std::uint64_t byte_count) {
-    const TenantChange change{.action = TenantAction::kSet, .name = tenant_.name, .terms = {.quota_bytes = byte_count}};
-    return simulator_.run_task(cluster_.get_admin().change_tenants({change})).status();
-  }
-
-  static Bytes make_completion(std::uint64_t part_number, std::string_view etag) {
-    return fmt::format(
-        "<CompleteMultipartUpload><Part><PartNumber>{}</PartNumber><ETag>{}</ETag></Part></CompleteMultipartUpload>",
-        part_number, etag);
-  }
-
   void run_step(const std::string& path) {
     const auto object = objects_.find(path);
     if (object == objects_.end() || random_.draw_bool(0.4)) {
@@ -209,15 +195,6 @@ class PartRun {
       result_.add_failure(cluster_.restart_process(cluster_.get_node_process(node)));
   }
 
-  S3Response send_request(const S3Request& request, std::size_t gateway) {
-    S3Response response =
-        simulator_.run_task(send_s3_request(simulator_.get_supervisor(), digests_, cluster_.get_s3_address(gateway),
-                                            {tenant_.access_key, tenant_.secret_key}, request, 10s));
-    ++result_.attempt_count;
-    if (response.is_success()) ++result_.success_count;
-    return response;
-  }
-
   // Sets the quota to the live bytes, and then half a part higher.
   void check_stored_bytes() {
     const std::uint64_t live_bytes = (objects_.size() + open_part_count_) * kPartSize;
@@ -231,52 +208,25 @@ class PartRun {
     }
   }
 
-  void check_prefix_empty(const Bytes& prefix, const std::string& violation) {
-    const RequestContext context{.tenant = tenant_.id, .deadline = cluster_.get_gateway_process(0).now() + 10s};
-    const Result<ListPage> page = simulator_.run_task(
-        cluster_.get_gateway(0).get_objects().list_objects(context, {prefix, get_prefix_end(prefix)}, 100));
-    result_.add_failure(page.status());
-    if (page.ok() && !page->objects.empty()) add_violation(violation);
-  }
-
-  void add_violation(const std::string& description) { result_.add_failure(absl::InternalError(description)); }
-
-  SimCluster& cluster_;
-  Simulator& simulator_;
-  Tenant tenant_;
-  Random& random_;
   double restart_probability_ = random_.draw_bool(0.2) ? 0 : 0.5;
-  s3::DigestFactory digests_;
   std::map<std::string, std::string> objects_;  // Upload ids by path. That of a plain object is empty.
   std::uint64_t open_part_count_ = 0;
   std::vector<std::string> deleted_upload_ids_;
   std::vector<NodeId> killed_nodes_;
-  CampaignResult result_;
 };
-
-CampaignResult run_simulation(std::uint64_t seed, bool has_outage) {
-  Random random(seed);
-  SimClusterConfig config{.simulator = {.seed = random.draw_bits()},
-                          .gateway_count = 2,
-                          .controller_count = 1,
-                          .serves_s3 = true,
-                          .reports_usage = true};
-  if (has_outage) config.node_count = 18;
-  config.node.disk_count = 1;
-  config.controller.groups_per_disk = 4;
-  const std::unique_ptr<Policy> policy = make_policy("tierq").value();
-  SimCluster cluster(config, *policy);
-  if (Status status = cluster.start(); !status.ok()) return {status};
-  Result<Tenant> tenant = cluster.add_tenant("tenant");
-  if (!tenant.ok()) return {tenant.status()};
-  PartRun run(cluster, std::move(*tenant), random);
-  return has_outage ? run.run_outage() : run.run_steps();
-}
 
 }  // namespace
 
-CampaignResult run_part_campaign(std::uint64_t seed) { return run_simulation(seed, /*has_outage=*/false); }
+CampaignResult run_part_campaign(std::uint64_t seed) {
+  return MultipartRun::run_simulation(seed, std::nullopt, [](SimCluster& cluster, Tenant tenant, Random& random) {
+    return PartRun(cluster, std::move(tenant), random).run_steps();
+  });
+}
 
-CampaignResult run_garbage_campaign(std::uint64_t seed) { return run_simulation(seed, /*has_outage=*/true); }
+CampaignResult run_garbage_campaign(std::uint64_t seed) {
+  return MultipartRun::run_simulation(seed, 18, [](SimCluster& cluster, Tenant tenant, Random& random) {
+    return PartRun(cluster, std::move(tenant), random).run_outage();
+  });
+}
 
 }  // namespace tierq::campaign
