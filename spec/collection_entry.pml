@@ -1,4 +1,4 @@
-// The collection entry of one upload in docs/developers/s3-format.md, whose PARTS parts of one byte are all garbage. Any number of gateways
+// The collection entry of one upload in docs/developers/s3-format.md, whose PARTS parts of one byte are all garbage. A part stands for a batch. Any number of gateways
 // measure and delete them, and each may stop at any step. The entry never subtracts more than the parts that exist, except for
 // one part per gateway that has deleted it since its own last write of the entry. A single gateway subtracts no part twice.
 //

@@ -6,7 +6,7 @@
 #include "control/client/usage_ledger.h"
 #include "net/rpc/message_type.h"
 
-// The requests that measure, store and read the usage ledger. Nodes serve them, and the leader the last two.
+// The requests that measure, store and read the usage ledger. Nodes serve them.
 namespace tierq::control {
 
 // What one member's records of a group describe.
@@ -64,7 +64,7 @@ struct StoreUsageLedger {
   static constexpr MessageType kType = MessageType::kStoreUsageLedger;
   using Reply = EmptyReply;
 
-  std::optional<NodeId> keeper;  // No value if a gateway or the leader passes the ledger on.
+  std::optional<NodeId> keeper;  // No value if a gateway passes the ledger on.
   LedgerVersion version;
   std::optional<UsageLedger> ledger;  // No value if the node has reported `version`.
 

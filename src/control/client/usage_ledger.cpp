@@ -37,9 +37,9 @@ TenantBytesList TenantBytesSum::make_list() const {
   return list;
 }
 
-std::int64_t UsageLedger::get_byte_count(TenantId tenant) const {
-  const auto entry = std::ranges::lower_bound(totals, tenant, {}, &TenantBytes::tenant);
-  return entry != totals.end() && entry->tenant == tenant ? entry->byte_count : 0;
+std::int64_t find_byte_count(const TenantBytesList& list, TenantId tenant) {
+  const auto entry = std::ranges::lower_bound(list, tenant, {}, &TenantBytes::tenant);
+  return entry != list.end() && entry->tenant == tenant ? entry->byte_count : 0;
 }
 
 // A ledger from a later map names the parent of each of its groups instead.

@@ -25,6 +25,8 @@ struct TenantBytes {
 // In order of tenants, and without zeros.
 using TenantBytesList = std::vector<TenantBytes>;
 
+std::int64_t find_byte_count(const TenantBytesList& list, TenantId tenant);
+
 class TenantBytesSum {
  public:
   void add_bytes(TenantId tenant, std::int64_t byte_count) { byte_counts_[tenant] += byte_count; }
@@ -45,7 +47,7 @@ struct FrozenGroups {
 };
 
 struct UsageLedger {
-  [[nodiscard]] std::int64_t get_byte_count(TenantId tenant) const;
+  [[nodiscard]] std::int64_t get_byte_count(TenantId tenant) const { return find_byte_count(totals, tenant); }
 
   // The id under which `frozen` names the group of a key with `key_hash`. `map` may have had more or fewer splits.
   [[nodiscard]] GroupId get_group(const ClusterMap& map, std::uint64_t key_hash) const {

@@ -235,6 +235,7 @@ Task<Result<ListPage>> TenantStore::list_objects(ListRange range, std::uint32_t 
   if (Status status = co_await reserve_buffer(max_count * kListedEntrySize); !status.ok()) co_return status;
   const auto list_range = [&](RequestContext context) {
     context.is_listing_partial = is_partial;
+    context.is_charge_exempt = are_listings_exempt_;
     return objects_.list_objects(context, range, max_count);
   };
   Result<ListPage> page = co_await run_operation<Result<ListPage>>(list_range);

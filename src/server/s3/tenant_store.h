@@ -49,7 +49,7 @@ class TenantStore {
   [[nodiscard]] bool is_listing_available() const { return objects_.is_listing_available(); }
   [[nodiscard]] bool has_format4() const { return objects_.has_format4(); }
   [[nodiscard]] bool is_upgrade_finalized() const { return objects_.is_upgrade_finalized(); }
-  [[nodiscard]] bool has_quota() const { return objects_.has_quota(tenant_); }
+  [[nodiscard]] bool is_usage_uncertain() const { return objects_.is_usage_uncertain(tenant_); }
   UniqueId generate_id();
 
   void set_options(const RequestOptions& options) { options_ = options; }
@@ -88,6 +88,9 @@ class TenantStore {
 
   // For the work of a request that has been admitted. It waits in a full queue.
   void set_must_wait() { must_wait_ = true; }
+
+  // Makes listings free of charge. The caller bounds their number by that of the tenant's priced requests.
+  void set_listings_exempt() { are_listings_exempt_ = true; }
 
   // Whether the next operation waits as a continuation.
   [[nodiscard]] bool must_wait() const { return must_wait_ || charged_; }
@@ -217,6 +220,7 @@ class TenantStore {
   bool must_wait_ = false;
   bool is_transfer_part_ = false;
   bool is_charge_exempt_ = false;
+  bool are_listings_exempt_ = false;
   Duration latency_{};
   TenantBudget::Grant buffer_;
   std::vector<TenantBudget::Grant> buffer_extensions_;

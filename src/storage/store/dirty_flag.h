@@ -12,8 +12,8 @@ namespace tierq {
 
 // Follows `kCollectionKeyPrefix` in a flag's key.
 enum class DirtyFlagKind : char {
-  kPending = '?',  // The garbage of an upload is about to change, or no complete ledger has counted the change yet.
-  kStalled = '!',  // A collector has failed for lack of a group.
+  kPending = '?',  // The garbage of an upload is about to change, or its entry lacks the change.
+  kStalled = '!',  // A collector has failed for lack of a group, or has taken parts out of an entry to delete them.
 };
 
 // `client_key` excludes the tenant.
@@ -30,5 +30,8 @@ inline constexpr TenantId kFirstFlagCounterId = 1U << 31U;
 inline TenantId get_flag_counter_id(TenantId tenant, DirtyFlagKind kind) {
   return kFirstFlagCounterId + (2 * tenant) + (kind == DirtyFlagKind::kStalled ? 1 : 0);
 }
+
+// The inverse of `get_flag_counter_id`.
+inline TenantId get_flagged_tenant(TenantId counter_id) { return (counter_id - kFirstFlagCounterId) / 2; }
 
 }  // namespace tierq

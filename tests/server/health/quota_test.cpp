@@ -452,12 +452,14 @@ TEST(StorageReportIntervalTest, FollowsTheNodeCountAndNotTheHighestId) {
 // Three cells. `tenant_` has a quota of 100 small objects.
 class CellOutageQuotaTest : public QuotaTest {
  protected:
+  // Exceeds the share of one of two cells. With that many in the stopped cell, the total reaches the quota first.
+  static constexpr std::size_t kCellObjectCount = 60;
+
   explicit CellOutageQuotaTest(int cell_count = 3, std::size_t gateway_count = 1)
       : QuotaTest(cell_count, gateway_count) {
     set_quota(100 * kSmallLayout.modeled_size);
-    const ClusterMap map = fetch_map();
     for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
-      if (map.nodes[node].cell == 0) cell_nodes_.push_back(node);
+      if (map_.nodes[node].cell == 0) cell_nodes_.push_back(node);
     }
   }
 
@@ -509,14 +511,32 @@ class CellOutageQuotaTest : public QuotaTest {
       cluster_->get_controller_process(index).pause();
   }
 
+  ObjectService& get_gateway_objects() { return cluster_->get_gateway(gateway_index_).get_objects(); }
+
+  RequestContext make_gateway_context(Duration timeout = 10s) {
+    return {.tenant = tenant_, .deadline = cluster_->get_gateway_process(gateway_index_).now() + timeout};
+  }
+
+  [[nodiscard]] bool is_group_in_cell(GroupId group) const {
+    return map_.nodes[map_.groups[group].disks[0].node].cell == 0;
+  }
+
+  // The number of objects that the groups outside `cell_nodes_` may hold while those are frozen.
+  [[nodiscard]] std::size_t get_remaining_share() const {
+    std::size_t group_count = 0;
+    for (GroupId group = 0; group < map_.groups.size(); ++group) group_count += is_group_in_cell(group) ? 0 : 1;
+    return ((100 * group_count) + map_.groups.size() - 1) / map_.groups.size();
+  }
+
   // Returns `key_count` keys for which HEAD yields `code`, so their groups are available.
-  std::vector<Bytes> find_keys(std::size_t key_count, absl::StatusCode code) {
+  std::vector<Bytes> find_keys(std::size_t key_count, absl::StatusCode code, std::optional<bool> is_in_cell = {}) {
     std::vector<Bytes> keys;
     for (int index = 0; index < 1000 && keys.size() < key_count; ++index) {
-      RequestContext context = make_context();
-      context.deadline = cluster_->get_gateway_process(0).now() + 50ms;
       const Bytes key = "object-" + std::to_string(index);
-      if (run_task(get_objects().head_object(context, key)).status().code() == code) keys.push_back(key);
+      const GroupId group = KeyLocation(make_tenant_key(tenant_, key), map_.groups.size()).get_group();
+      if (is_in_cell && *is_in_cell != is_group_in_cell(group)) continue;
+      if (run_task(get_gateway_objects().head_object(make_gateway_context(50ms), key)).status().code() == code)
+        keys.push_back(key);
     }
     EXPECT_EQ(keys.size(), key_count);
     return keys;
@@ -524,41 +544,67 @@ class CellOutageQuotaTest : public QuotaTest {
 
   Status try_available_write() {
     const Bytes key = find_keys(1, absl::StatusCode::kNotFound).at(0);
-    return run_task(get_objects().create_object(make_context(), key, kSmallLayout)).status();
+    return run_task(get_gateway_objects().create_object(make_gateway_context(), key, kSmallLayout)).status();
   }
 
-  void add_objects(std::size_t object_count) {
-    for (const Bytes& key : find_keys(object_count, absl::StatusCode::kNotFound)) expect_ok(try_put(key));
+  void add_objects(std::size_t object_count, std::optional<bool> is_in_cell = {}) {
+    for (const Bytes& key : find_keys(object_count, absl::StatusCode::kNotFound, is_in_cell)) {
+      const RequestContext context = make_gateway_context();
+      const auto writer = run_task(get_gateway_objects().create_object(context, key, kSmallLayout));
+      ASSERT_TRUE(writer.ok()) << writer.status();
+      expect_ok(run_task((*writer)->write_stripe(0, Bytes(kSmallLayout.size, 'x'), context.deadline)));
+      expect_ok(run_task((*writer)->commit({}, context.deadline)));
+    }
     run_for(3s);
+  }
+
+  // Puts up to `kCellObjectCount` of the objects into the groups of `cell_nodes_`, and the rest into the others.
+  void fill_cells(std::size_t object_count) {
+    add_objects(std::min(object_count, kCellObjectCount), /*is_in_cell=*/true);
+    if (object_count > kCellObjectCount) add_objects(object_count - kCellObjectCount, /*is_in_cell=*/false);
   }
 
   void delete_objects(std::size_t object_count) {
     for (const Bytes& key : find_keys(object_count, absl::StatusCode::kOk))
-      expect_ok(run_task(get_objects().delete_object(make_context(), key)));
+      expect_ok(run_task(get_gateway_objects().delete_object(make_gateway_context(), key)));
     run_for(3s);
   }
 
+  static void expect_outage_refusal(const Status& status) {
+    EXPECT_TRUE(absl::IsUnavailable(status) && status.message().find("part of its storage quota") != std::string::npos)
+        << status;
+  }
+
+  // The refusal is certain unless the gateway's ledger has frozen groups.
   void expect_room_for_one_object() {
     add_objects(1);
-    expect_refusal(try_available_write());
+    const Status status = try_available_write();
+    has_frozen_groups() ? expect_outage_refusal(status) : expect_refusal(status);
     delete_objects(1);
     expect_ok(try_available_write());
   }
 
+  bool has_frozen_groups() {
+    const QuotaGuard& guard = dynamic_cast<ObjectStore&>(get_gateway_objects()).get_quotas();
+    return !guard.get_ledger().frozen.empty();
+  }
+
+  ClusterMap map_ = fetch_map();
+  std::size_t gateway_index_ = 0;
   std::vector<NodeId> cell_nodes_;
 };
 
 TEST_F(CellOutageQuotaTest, CountsWritesAndDeletesExactly) {
-  add_objects(40);
+  fill_cells(kCellObjectCount);
   kill_cell();
-  add_objects(59);
+  add_objects(39);
   expect_room_for_one_object();
 }
 
 TEST_F(CellOutageQuotaTest, CountsExactlyIfTheNodesFailAndReturnOneByOne) {
-  add_objects(40);
+  fill_cells(kCellObjectCount);
   kill_cell(2s);
-  add_objects(59);
+  add_objects(39);
   for (const NodeId node : cell_nodes_) {
     restart_node(node);
     run_for(3s);
@@ -567,23 +613,23 @@ TEST_F(CellOutageQuotaTest, CountsExactlyIfTheNodesFailAndReturnOneByOne) {
 }
 
 TEST_F(CellOutageQuotaTest, RefusalOutlastsAChangeOfLeader) {
-  add_objects(100);
+  fill_cells(100);
   kill_cell();
   replace_leader();
-  expect_refusal(try_available_write());
+  expect_outage_refusal(try_available_write());
 }
 
 TEST_F(CellOutageQuotaTest, DeleteAfterARefusalEndsItUnderANewLeader) {
-  add_objects(100);
+  fill_cells(100);
   kill_cell();
   replace_leader();
-  expect_refusal(try_available_write());
+  expect_outage_refusal(try_available_write());
   delete_objects(1);
   expect_room_for_one_object();
 }
 
 TEST_F(CellOutageQuotaTest, DeleteEndsARefusalAfterAChangeOfLeader) {
-  add_objects(100);
+  fill_cells(100);
   kill_cell();
   replace_leader();
   delete_objects(1);
@@ -594,18 +640,18 @@ TEST_F(CellOutageQuotaTest, DeleteEndsARefusalAfterAChangeOfLeader) {
 }
 
 TEST_F(CellOutageQuotaTest, WritesReachTheQuotaAfterAChangeOfLeader) {
-  add_objects(99);
+  fill_cells(99);
   kill_cell();
   replace_leader();
   add_objects(1);
-  expect_refusal(try_available_write());
+  expect_outage_refusal(try_available_write());
   restart_cell();
   run_for(15s);
   expect_refusal(try_available_write());
 }
 
 TEST_F(CellOutageQuotaTest, FollowerThatMissedDeletesRefusesNoTenantAsTheLeader) {
-  add_objects(95);
+  fill_cells(95);
   const std::size_t follower = find_follower();
   cluster_->get_controller_process(follower).pause();
   delete_objects(95);
@@ -613,12 +659,12 @@ TEST_F(CellOutageQuotaTest, FollowerThatMissedDeletesRefusesNoTenantAsTheLeader)
   cluster_->get_controller_process(follower).resume();
   run_for(5s);
   elect_controller(follower);
-  add_objects(99);
+  add_objects(get_remaining_share() - 1);
   expect_room_for_one_object();
 }
 
 TEST_F(CellOutageQuotaTest, WritesReachTheQuotaIfACellDoesNotReturnFromAnOutageOfAllNodes) {
-  add_objects(99);
+  fill_cells(99);
   for (NodeId node = 0; node < cluster_->get_node_count(); ++node) kill_node(node);
   run_for(20s);
   for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
@@ -634,14 +680,14 @@ TEST_F(CellOutageQuotaTest, WritesReachTheQuotaIfACellDoesNotReturnFromAnOutageO
 class MissedDeleteQuotaTest : public CellOutageQuotaTest, public testing::WithParamInterface<bool> {};
 
 TEST_P(MissedDeleteQuotaTest, ControllersThatWereCutOffRefuseNoTenant) {
-  add_objects(95);
+  fill_cells(95);
   partition_controllers_from_nodes();
   delete_objects(95);
   kill_cell();
   if (GetParam()) cluster_->heal_partitions();
   run_for(15s);
   restart_gateway();
-  add_objects(99);
+  add_objects(get_remaining_share() - 1);
   expect_room_for_one_object();
 }
 
@@ -667,7 +713,7 @@ TEST_F(CellOutageQuotaTest, SilentControllersAddNoDelayToThatOfASilentCell) {
 }
 
 TEST_F(CellOutageQuotaTest, FollowerThatMissedDeletesAndRestartsRefusesNoTenantAsTheLeader) {
-  add_objects(95);
+  fill_cells(95);
   const std::size_t follower = find_follower();
   cluster_->get_controller_process(follower).pause();
   delete_objects(95);
@@ -681,15 +727,15 @@ TEST_F(CellOutageQuotaTest, FollowerThatMissedDeletesAndRestartsRefusesNoTenantA
   elect_controller(follower);
   restart_gateway();
   std::size_t refusal_count = 0;
-  for (const Bytes& key : find_keys(99, absl::StatusCode::kNotFound)) {
-    refusal_count += absl::IsOutOfRange(try_put(key)) ? 1 : 0;
+  for (const Bytes& key : find_keys(get_remaining_share(), absl::StatusCode::kNotFound)) {
+    refusal_count += try_put(key).ok() ? 0 : 1;
     run_for(100ms);
   }
   EXPECT_EQ(refusal_count, 0);
 }
 
 TEST_F(CellOutageQuotaTest, WritesReachTheQuotaIfACellFailsDuringAPauseOfAllNodes) {
-  add_objects(99);
+  fill_cells(99);
   for (NodeId node = 0; node < cluster_->get_node_count(); ++node) cluster_->get_node_process(node).pause();
   kill_cell();
   run_for(5s);
@@ -699,15 +745,15 @@ TEST_F(CellOutageQuotaTest, WritesReachTheQuotaIfACellFailsDuringAPauseOfAllNode
   run_for(15s);
   restart_gateway();
   add_objects(1);
-  expect_refusal(try_available_write());
+  expect_outage_refusal(try_available_write());
 }
 
 TEST_F(CellOutageQuotaTest, WritesReachTheQuotaAfterAllControllersRestart) {
-  add_objects(99);
+  fill_cells(99);
   kill_cell();
   restart_controllers();
   add_objects(1);
-  expect_refusal(try_available_write());
+  expect_outage_refusal(try_available_write());
   restart_cell();
   run_for(15s);
   expect_refusal(try_available_write());
@@ -715,7 +761,8 @@ TEST_F(CellOutageQuotaTest, WritesReachTheQuotaAfterAllControllersRestart) {
 
 // The resumed cell's log of changes reaches back to before the ledger, whose age no process knows.
 TEST_F(CellOutageQuotaTest, CountsExactlyIfOneOfTwoPausedCellsResumesAfterAllOtherProcessesHaveStopped) {
-  add_objects(99);
+  add_objects(20, /*is_in_cell=*/true);
+  add_objects(79, /*is_in_cell=*/false);
   const ClusterMap map = fetch_map();
   const auto visit_cell = [&](std::uint16_t cell, auto change_process) {
     for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
@@ -736,6 +783,13 @@ TEST_F(CellOutageQuotaTest, CountsExactlyIfOneOfTwoPausedCellsResumesAfterAllOth
 class TwoCellQuotaTest : public CellOutageQuotaTest {
  protected:
   explicit TwoCellQuotaTest(std::size_t gateway_count = 1) : CellOutageQuotaTest(2, gateway_count) {}
+
+  // Requires that the only available cell, which is empty, takes exactly half of the quota.
+  void fill_share() {
+    add_objects(49);
+    add_objects(1);
+    expect_outage_refusal(try_available_write());
+  }
 
   // No node runs both before and after it.
   void swap_running_cell(bool restarts_gateway) {
@@ -793,16 +847,16 @@ TEST_F(TwoCellQuotaTest, WritesGoOnWhileOneCellIsDown) {
 }
 
 TEST_F(TwoCellQuotaTest, CountsWritesAndDeletesExactly) {
-  add_objects(40);
+  fill_cells(kCellObjectCount);
   kill_cell();
-  add_objects(59);
+  add_objects(39);
   expect_room_for_one_object();
 }
 
 TEST_F(TwoCellQuotaTest, CountsExactlyIfTheNodesFailAndReturnOneByOne) {
-  add_objects(40);
+  fill_cells(kCellObjectCount);
   kill_cell(2s);
-  add_objects(59);
+  add_objects(39);
   for (const NodeId node : cell_nodes_) {
     restart_node(node);
     run_for(3s);
@@ -811,17 +865,17 @@ TEST_F(TwoCellQuotaTest, CountsExactlyIfTheNodesFailAndReturnOneByOne) {
 }
 
 TEST_F(TwoCellQuotaTest, FullTenantIsRefusedByANewLeaderAndARestartedGateway) {
-  add_objects(100);
+  fill_cells(100);
   kill_cell();
   replace_leader();
   restart_gateway();
-  expect_refusal(try_available_write());
+  expect_outage_refusal(try_available_write());
   delete_objects(1);
   expect_room_for_one_object();
 }
 
 TEST_F(TwoCellQuotaTest, CountsExactlyWhileNoControllerLeads) {
-  add_objects(99);
+  fill_cells(99);
   kill_cell();
   replace_leader();
   cluster_->kill_process(cluster_->get_controller_process(cluster_->find_leader().value()));
@@ -843,13 +897,13 @@ TEST_F(TwoCellQuotaTest, RefusalOutlastsTheLossOfACellWhoseWritesTheControllersM
   for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
     partition_cell_from(cluster_->get_controller_process(index));
   run_for(15s);
-  add_objects(100);
+  fill_cells(100);
   kill_cell();
-  expect_refusal(try_available_write());
+  expect_outage_refusal(try_available_write());
 }
 
 TEST_F(TwoCellQuotaTest, GatewayThatIsCutOffFromACellAndTheControllersCountsExactly) {
-  add_objects(99);
+  fill_cells(99);
   partition_cell_from(cluster_->get_gateway_process(0));
   cut_off_gateway_from_controllers();
   run_for(15s);
@@ -857,7 +911,7 @@ TEST_F(TwoCellQuotaTest, GatewayThatIsCutOffFromACellAndTheControllersCountsExac
 }
 
 TEST_F(TwoCellQuotaTest, FollowerSuppliesTheSumsThatARestartedLeaderLacks) {
-  add_objects(99);
+  fill_cells(99);
   kill_cell();
   const std::size_t follower = find_follower();
   expect_ok(cluster_->restart_process(cluster_->get_controller_process(follower)));
@@ -867,7 +921,7 @@ TEST_F(TwoCellQuotaTest, FollowerSuppliesTheSumsThatARestartedLeaderLacks) {
 }
 
 TEST_F(TwoCellQuotaTest, CountsExactlyIfTheOnlyQuotaIsRemovedAndSetAgain) {
-  add_objects(99);
+  fill_cells(99);
   kill_cell();
   set_quota_during_outage(std::nullopt);
   run_for(15s);
@@ -889,7 +943,7 @@ TEST_F(TwoCellQuotaTest, WritesGoOnIfTheFirstQuotaIsSetDuringTheOutage) {
 
 TEST_F(TwoCellQuotaTest, FirstQuotaThatIsSetDuringTheOutageCountsTheCell) {
   set_quota(std::nullopt);
-  add_objects(99);
+  fill_cells(99);
   run_for(1min);
   kill_cell();
   set_quota_during_outage(100 * kSmallLayout.modeled_size);
@@ -898,7 +952,7 @@ TEST_F(TwoCellQuotaTest, FirstQuotaThatIsSetDuringTheOutageCountsTheCell) {
 
 // Each restart loses the change logs, with writes that no ledger has yet.
 TEST_F(TwoCellQuotaTest, RestartsOfTheOtherCellDirectlyAfterWritesLeaveNoError) {
-  add_objects(59);
+  fill_cells(kCellObjectCount - 1);
   kill_cell();
   for (int round = 0; round < 4; ++round) {
     for (const Bytes& key : find_keys(10, absl::StatusCode::kNotFound)) expect_ok(try_put(key));
@@ -914,9 +968,9 @@ TEST_F(TwoCellQuotaTest, RestartsOfTheOtherCellDirectlyAfterWritesLeaveNoError) 
 
 TEST_F(TwoCellQuotaTest, CountsExactlyIfOneCellReturnsAfterTheOtherHasFailed) {
   kill_cell();
-  add_objects(99);
+  fill_share();
   swap_running_cell(/*restarts_gateway=*/false);
-  expect_room_for_one_object();
+  fill_share();
 }
 
 TEST_F(TwoCellQuotaTest, CountsBothCellsWhileTheyAreCutOffFromEachOther) {
@@ -936,28 +990,27 @@ TEST_F(TwoCellQuotaTest, CountsBothCellsWhileTheyAreCutOffFromEachOther) {
 
 TEST_F(TwoCellQuotaTest, CountsACellAfterAllNodesAndGatewaysThatKnewItsBytesHaveStopped) {
   kill_cell();
-  add_objects(100);
+  fill_share();
   swap_running_cell(/*restarts_gateway=*/true);
-  expect_refusal(try_available_write());
+  fill_share();
 }
 
-// No controller can lead, because the consensus store is out of space. The followers keep the ledger in memory.
+// No controller can lead, because the consensus store is out of space.
 TEST_F(TwoCellQuotaTest, CountsACellThatTookWritesWithoutALeader) {
   kill_cell();
   cluster_->get_consensus().set_out_of_space(true);
   run_for(15s);
   ASSERT_FALSE(cluster_->find_leader());
-  add_objects(100);
+  fill_share();
   run_for(5s);
   stop_nodes_and_gateway();
   cluster_->get_consensus().set_out_of_space(false);
   restart_cell();
   run_for(15s);
   restart_gateway();
-  expect_refusal(try_available_write());
+  fill_share();
 }
 
-// The follower stops too, so the ledger survives only in the consensus store.
 TEST_F(TwoCellQuotaTest, CountsACellThatOnlyAFollowerCouldReach) {
   kill_cell();
   const std::size_t follower = find_follower();
@@ -968,12 +1021,12 @@ TEST_F(TwoCellQuotaTest, CountsACellThatOnlyAFollowerCouldReach) {
     for (NodeId node = 0; node < cluster_->get_node_count(); ++node)
       cluster_->get_simulator().get_network().add_partition({controller}, {&cluster_->get_node_process(node)});
   }
-  add_objects(100);
+  fill_share();
   run_for(3s);
   stop_nodes_and_gateway();
   cluster_->heal_partitions();
   restart_with_other_cell();
-  expect_refusal(try_available_write());
+  fill_share();
 }
 
 // That node of the other cell reaches neither the keeper nor a majority of any group.
@@ -986,12 +1039,12 @@ TEST_F(TwoCellQuotaTest, CountsACellOfWhichOnlyOneNodeCouldReachOneOfTheOther) {
   for (const NodeId node : cell_nodes_ | std::views::drop(1)) kill_node(node);
   kill_all_controllers();
   run_for(10s);
-  add_objects(100);
+  fill_share();
   run_for(2s);
   stop_nodes_and_gateway();
   cluster_->heal_partitions();
   restart_with_other_cell();
-  expect_refusal(try_available_write());
+  fill_share();
 }
 
 class IdleGatewayQuotaTest : public TwoCellQuotaTest {
@@ -1003,15 +1056,15 @@ class IdleGatewayQuotaTest : public TwoCellQuotaTest {
 TEST_F(IdleGatewayQuotaTest, CountsACellThatTookWritesWithoutAController) {
   kill_cell();
   kill_all_controllers();
-  add_objects(100);
+  fill_share();
   run_for(2s);
   stop_nodes_and_gateway();
   restart_with_other_cell();
-  expect_refusal(try_available_write());
+  fill_share();
 }
 
 // Each cell runs with one gateway. The parameter tells whether a link remains between two nodes that are no keepers.
-class KnownIssuePartitionedQuota : public IdleGatewayQuotaTest, public testing::WithParamInterface<bool> {
+class PartitionedQuotaTest : public IdleGatewayQuotaTest, public testing::WithParamInterface<bool> {
  protected:
   void partition_cells() {
     const std::vector<NodeId> other_nodes = list_other_nodes();
@@ -1030,108 +1083,94 @@ class KnownIssuePartitionedQuota : public IdleGatewayQuotaTest, public testing::
     }
     network.add_partition({&cluster_->get_gateway_process(1)}, side);
   }
-
-  // The result of the first write that the second gateway accepts or refuses for its quota.
-  Status try_second_gateway() {
-    Status status;
-    for (int index = 0; index < 100; ++index) {
-      const RequestContext context{.tenant = tenant_, .deadline = cluster_->get_gateway_process(1).now() + 100ms};
-      status =
-          run_task(cluster_->get_gateway(1).get_objects().create_object(context, std::to_string(index), kSmallLayout))
-              .status();
-      if (status.ok() || absl::IsOutOfRange(status)) break;
-    }
-    return status;
-  }
 };
-INSTANTIATE_TEST_SUITE_P(Links, KnownIssuePartitionedQuota, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Links, PartitionedQuotaTest, testing::Bool());
 
-TEST_P(KnownIssuePartitionedQuota, CountsTheWritesOfTheOtherSide) {
+TEST_P(PartitionedQuotaTest, EachSideWritesOnlyItsShare) {
   run_for(3s);
   partition_cells();
   run_for(10s);
-  add_objects(100);
-  run_for(10s);
-  expect_refusal(try_available_write());
-  const Status status = try_second_gateway();
-  EXPECT_NONFATAL_FAILURE(expect_refusal(status), "OK");
+  fill_share();
+  gateway_index_ = 1;
+  fill_share();
   cluster_->heal_partitions();
   run_for(15s);
-  expect_refusal(try_second_gateway());
+  expect_refusal(try_available_write());
 }
 
-using KnownIssueTwoCellQuota = TwoCellQuotaTest;
-
-TEST_F(KnownIssueTwoCellQuota, CountsACellThatTookWritesWithoutAController) {
+TEST_F(TwoCellQuotaTest, CountsACellThatTookWritesWithoutAController) {
   kill_cell();
   kill_all_controllers();
-  add_objects(100);
+  fill_share();
   run_for(5s);
   stop_nodes_and_gateway();
   restart_with_other_cell();
-  const Status status = try_available_write();
-  EXPECT_NONFATAL_FAILURE(expect_refusal(status), "OK");
+  fill_share();
 }
 
 // The other cell's nodes run for 30 s beside the writes' nodes and gateway, with working links but without a map.
-TEST_F(KnownIssueTwoCellQuota, CountsACellThatRanBesideRestartedNodesWithoutAController) {
+TEST_F(TwoCellQuotaTest, CountsACellThatRanBesideRestartedNodesWithoutAController) {
   kill_cell();
   kill_all_controllers();
-  add_objects(100);
+  fill_share();
   restart_cell();
   run_for(30s);
   stop_nodes_and_gateway();
   restart_with_other_cell();
-  const Status status = try_available_write();
-  EXPECT_NONFATAL_FAILURE(expect_refusal(status), "OK");
+  fill_share();
 }
 
-TEST_F(KnownIssueTwoCellQuota, FirstQuotaThatIsSetDuringTheOutageCountsTheCellsLastWrites) {
+TEST_F(TwoCellQuotaTest, FirstQuotaThatIsSetDuringTheOutageLeavesRoomForTheCellsLastWrites) {
   set_quota(std::nullopt);
   run_for(1min);
-  add_objects(100);
+  add_objects(50, /*is_in_cell=*/true);
+  kill_cell();
+  set_quota_during_outage(100 * kSmallLayout.modeled_size);
+  fill_share();
+}
+
+// No ledger has the cell's bytes, which exceed its share. docs/developers/failures.md shows that only a refusal of all
+// writes avoids this.
+using KnownIssueUnevenQuota = TwoCellQuotaTest;
+
+TEST_F(KnownIssueUnevenQuota, CountsACellThatPassedItsShareBeforeTheFirstQuota) {
+  set_quota(std::nullopt);
+  run_for(1min);
+  fill_cells(100);
   kill_cell();
   set_quota_during_outage(100 * kSmallLayout.modeled_size);
   const Status status = try_available_write();
-  EXPECT_NONFATAL_FAILURE(expect_refusal(status), "OK");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
 }
 
-using KnownIssueLastDelete = TwoCellQuotaTest;
-
-TEST_F(KnownIssueLastDelete, CountsIfItsGroupFailsAtOnce) {
+TEST_F(TwoCellQuotaTest, RefusalIsUncertainIfAGroupFailsDirectlyAfterADelete) {
   const Bytes key = find_keys(1, absl::StatusCode::kNotFound).at(0);
   put_object(key, kQuotaStripeCount);
   run_for(3s);
   expect_ok(run_task(get_objects().delete_object(make_context(), key)));
   const ClusterMap map = fetch_map();
-  for (const DiskId disk : map.groups[KeyLocation(make_tenant_key(tenant_, key), map.groups.size()).get_group()].disks)
-    kill_node(disk.node);
+  const auto& disks = map.groups[KeyLocation(make_tenant_key(tenant_, key), map.groups.size()).get_group()].disks;
+  for (const DiskId disk : disks) kill_node(disk.node);
   run_for(15s);
-  const Status status = try_available_write();
-  EXPECT_NONFATAL_FAILURE(expect_ok(status), "storage quota");
+  expect_outage_refusal(try_available_write());
+  for (const DiskId disk : disks) restart_node(disk.node);
+  run_for(15s);
+  expect_ok(try_available_write());
 }
 
-// The two runs of the proof in docs/developers/failures.md. In both, the remaining cell must accept writes, and it then
-// counts the other cell's bytes as soon as that returns.
-class UnreportedCellQuotaTest : public TwoCellQuotaTest, public testing::WithParamInterface<int> {};
-INSTANTIATE_TEST_SUITE_P(ObjectCounts, UnreportedCellQuotaTest, testing::Values(0, 100));
-
-TEST_P(UnreportedCellQuotaTest, WritesThatReachedNoOtherProcessCountWhenTheirCellReturns) {
+TEST_F(TwoCellQuotaTest, WritesThatReachedNoOtherProcessCountWhenTheirCellReturns) {
   kill_cell();
   kill_all_controllers();
-  add_objects(GetParam());
-  run_for(5s);
+  fill_share();
   stop_nodes_and_gateway();
   restart_with_other_cell();
-  expect_ok(try_available_write());
-  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
-    if (std::ranges::count(cell_nodes_, node) == 0) restart_node(node);
-  }
+  add_objects(49);
+  for (const NodeId node : list_other_nodes()) restart_node(node);
   run_for(15s);
-  GetParam() == 0 ? expect_ok(try_available_write()) : expect_refusal(try_available_write());
+  expect_room_for_one_object();
 }
 
-// Unlike in that proof, nodes of the other cell run during the writes. The parameters are the index of the only such
+// Nodes of the other cell run during the writes. The parameters are the index of the only such
 // node in its cell, or no value for all, and whether only the gateway reaches them.
 class ReachableCellQuotaTest : public TwoCellQuotaTest,
                                public testing::WithParamInterface<std::tuple<std::optional<int>, bool>> {};
@@ -1149,12 +1188,12 @@ TEST_P(ReachableCellQuotaTest, CountsACellThatTookWritesWithoutAController) {
     if (std::ranges::count(cell_nodes_, node) == 0) partition_cell_from(cluster_->get_node_process(node));
   }
   run_for(10s);
-  add_objects(100);
+  add_objects(50, /*is_in_cell=*/false);
   run_for(2s);
   stop_nodes_and_gateway();
   cluster_->heal_partitions();
   restart_with_other_cell();
-  expect_refusal(try_available_write());
+  fill_share();
 }
 
 // The parameter tells whether the controllers are cut off from all nodes while the cell takes the writes.
@@ -1164,12 +1203,12 @@ INSTANTIATE_TEST_SUITE_P(Partitions, StoppedCellQuotaTest, testing::Bool());
 TEST_P(StoppedCellQuotaTest, CountsACellAfterEveryProcessHasStopped) {
   kill_cell();
   if (GetParam()) partition_controllers_from_nodes();
-  add_objects(99);
+  fill_share();
   run_for(5s);
   stop_nodes_and_gateway();
   cluster_->heal_partitions();
   restart_with_other_cell();
-  expect_room_for_one_object();
+  fill_share();
 }
 
 TEST_F(TwoCellQuotaTest, WritesGoOnAfterAllControllersRestart) {

@@ -114,7 +114,9 @@ Record MemoryObjectService::get_record(TenantId tenant, const Bytes& key) {
 }
 
 Record MemoryObjectService::start_write(const RequestContext& context, const Bytes& key) {
-  Record record{.version = {.epoch = get_write_epochs().current, .counter = ++write_count_}};
+  Record record{.version = {.epoch = get_write_epochs().current,
+                            .counter = ++claimed_counters_[{context.tenant, key}],
+                            .write_id = ++write_count_}};
   const Position previous = ranks_[{context.tenant, key}].position;
   if (context.expected_version) record.position = {previous.base, previous.step + 1};
   return record;

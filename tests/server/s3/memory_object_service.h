@@ -39,10 +39,7 @@ class MemoryObjectService final : public ObjectService {
   [[nodiscard]] bool is_listing_available() const override { return has_all_quorums; }
   [[nodiscard]] bool has_format4() const override { return is_finalized; }
   [[nodiscard]] bool is_upgrade_finalized() const override { return is_finalized; }
-  [[nodiscard]] bool has_quota(TenantId /*tenant*/) const override { return has_quotas; }
-  [[nodiscard]] bool is_usage_counted(TenantId /*tenant*/, TimePoint /*time*/) const override {
-    return !has_frozen_groups;
-  }
+  [[nodiscard]] bool is_usage_uncertain(TenantId /*tenant*/) const override { return has_uncertain_usage; }
   Task<std::vector<OverdueCollection>> take_overdue_collections() override;
 
   Record get_record(TenantId tenant, const Bytes& key);  // Also a tombstone.
@@ -56,8 +53,7 @@ class MemoryObjectService final : public ObjectService {
   Status queue_status;
   bool has_all_quorums = true;
   bool is_finalized = true;
-  bool has_quotas = false;
-  bool has_frozen_groups = false;
+  bool has_uncertain_usage = false;
   Duration part_restoration_duration{};  // Of all parts of one object.
   Duration write_timeout = 1h;  // An epoch lasts this long, and is then settled. Change it only in the first epoch.
 
@@ -91,6 +87,7 @@ class MemoryObjectService final : public ObjectService {
   std::map<std::pair<TenantId, Bytes>, Rank> ranks_;
   std::map<std::pair<TenantId, Bytes>, Bytes> tombstone_metadata_;
   std::map<std::pair<TenantId, Bytes>, TimePoint> collection_due_times_;
+  std::map<std::pair<TenantId, Bytes>, std::uint64_t> claimed_counters_;
   std::uint64_t write_count_ = 0;
   ResourceScheduler resources_;
   std::size_t concurrent_step_count_ = 0;

@@ -17,6 +17,7 @@ constexpr int kFaultCount = 8;
 constexpr Duration kRequestInterval = 250ms;  // Of each tenant.
 constexpr Duration kRequestTimeout = 2s;
 constexpr Duration kPromisedLag = 5s;
+constexpr Duration kRecoveryTimeout = 15s;
 constexpr std::int64_t kLagObjectCount = kPromisedLag / kRequestInterval;
 
 SimClusterConfig draw_config(Random& random) {
@@ -129,12 +130,20 @@ class QuotaRun {
   void check_refusal(TenantUsage& tenant, const Status& status, TimePoint start_time) {
     if (status.message().find("storage quota") == std::string_view::npos) return;
     if (!absl::IsOutOfRange(status)) {
-      if (!is_partitioned_ && start_time > last_fault_time_ + kPromisedLag)
+      const bool lacks_ledger = status.message().find("too few nodes") != std::string_view::npos;
+      if (lacks_ledger && !is_partitioned_ && start_time > last_fault_time_ + kPromisedLag)
         add_violation(tenant, "got an error for lack of a measurement");
-      return;
+      if (lacks_ledger) return;
+      if (!is_partitioned_ && !has_stopped_process() && start_time > last_fault_time_ + kRecoveryTimeout)
+        add_violation(tenant, "got 503 for its quota without a fault");
+    } else if (tenant.max_count + kLagObjectCount < tenant.quota) {
+      add_violation(tenant, "was refused below its quota");
     }
-    if (tenant.max_count + kLagObjectCount < tenant.quota) add_violation(tenant, "was refused below its quota");
     if (random_.draw_bool(0.1)) tenant.remaining_delete_count = static_cast<std::int64_t>(random_.draw_below(60));
+  }
+
+  [[nodiscard]] bool has_stopped_process() const {
+    return std::ranges::any_of(outages_, [](const auto& processes) { return !processes.empty(); });
   }
 
   void add_violation(const TenantUsage& tenant, std::string_view description) {
@@ -201,6 +210,7 @@ class QuotaRun {
     cluster_.heal_partitions();
     is_partitioned_ = false;
     for (SimProcess* process : outages_ | std::views::join) start_process(*process);
+    outages_.assign(1, {});
     const auto run_phase = [this] {
       last_fault_time_ = simulator_.now();
       run_load(random_.draw_duration(2 * kPromisedLag, 6 * kPromisedLag));
@@ -208,7 +218,7 @@ class QuotaRun {
     run_phase();
     const std::uint16_t cell = cells_[random_.draw_below(cells_.size())];
     for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
-      if (cells_[node] == cell) cluster_.kill_process(cluster_.get_node_process(node));
+      if (cells_[node] == cell) cluster_.kill_process(*outages_.back().emplace_back(&cluster_.get_node_process(node)));
     }
     run_phase();
     for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {

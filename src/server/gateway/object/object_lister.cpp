@@ -93,7 +93,8 @@ Task<Result<ListPage>> ObjectLister::list_objects(Requester requester, ListRange
   const TenantId class_account = get_cpu_account(context.tenant, context.traffic_class);
   const auto pending = co_await acquire_grant(pending_listings_, class_account, context, 1);
   if (!pending.ok()) co_return pending.status();
-  auto ticket = co_await pipeline_.admit_request(requester, {price, context.deadline});
+  Result<std::unique_ptr<Ticket>> ticket = nullptr;
+  if (!context.is_charge_exempt) ticket = co_await pipeline_.admit_request(requester, {price, context.deadline});
   if (!ticket.ok()) co_return ticket.status();
   Result<TenantBudget::Grant> slots = tenant_slots_.try_acquire_grant(context.tenant, kTenantSlotCount / concurrency);
   if (!*slots) {

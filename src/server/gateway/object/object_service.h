@@ -84,7 +84,7 @@ struct RequestContext {
   ReplyHold* reply_hold = nullptr;
 
   bool is_quota_exempt = false;   // For a protocol's own small values, which it also needs to free space.
-  bool is_charge_exempt = false;  // For a write that finishes the work of another request, which was admitted.
+  bool is_charge_exempt = false;  // For a write or listing that finishes the work of an admitted request.
 
   // If set, the operation has no effect and no result until the tenant table is confirmed, and fails with
   // kPermissionDenied if the key was revoked. It waits after its admission, so the queues keep their bounds.
@@ -210,10 +210,8 @@ class ObjectService {
   // Whether values may be stored that version 0.7.0 cannot read.
   [[nodiscard]] virtual bool is_upgrade_finalized() const = 0;
 
-  [[nodiscard]] virtual bool has_quota(TenantId /*tenant*/) const { return false; }
-
-  // Whether the usage ledger has every write that was acknowledged before `time`, or `tenant` has no quota.
-  [[nodiscard]] virtual bool is_usage_counted(TenantId /*tenant*/, TimePoint /*time*/) const { return true; }
+  // Whether the latest usage ledger has `tenant` at its quota, but with a stalled dirty flag.
+  [[nodiscard]] virtual bool is_usage_uncertain(TenantId /*tenant*/) const { return false; }
 
   // Asks a few nodes for the collection entries that no gateway has advanced within their timeouts.
   virtual Task<std::vector<OverdueCollection>> take_overdue_collections() = 0;

@@ -41,10 +41,7 @@ class ObjectStore final : public ObjectService {
   [[nodiscard]] bool is_listing_available() const override;
   [[nodiscard]] bool has_format4() const override { return maps_.get_map().has_format4(); }
   [[nodiscard]] bool is_upgrade_finalized() const override { return maps_.get_map().is_upgrade_finalized(); }
-  [[nodiscard]] bool has_quota(TenantId tenant) const override { return tenants_.find_quota(tenant).has_value(); }
-  [[nodiscard]] bool is_usage_counted(TenantId tenant, TimePoint time) const override {
-    return !has_quota(tenant) || quotas_.has_counted_all_groups(time);
-  }
+  [[nodiscard]] bool is_usage_uncertain(TenantId tenant) const override { return quotas_.is_usage_uncertain(tenant); }
   Task<std::vector<OverdueCollection>> take_overdue_collections() override;
   [[nodiscard]] std::optional<UnconfirmedKeys> get_unconfirmed_keys(std::string_view secret_key) const override;
   [[nodiscard]] Status check_keys_current() const override;

@@ -3,18 +3,11 @@
 #include <algorithm>
 #include <utility>
 
-#include "control/client/controller_link.h"
 #include "runtime/signal.h"
-#include "storage/store/dirty_flag.h"
+#include "storage/store/key_location.h"
 
 namespace tierq {
 namespace {
-
-// Bounds what a tenant can write beyond its quota. A change of the keeper takes less.
-constexpr Duration kMaxLedgerAge = 4s;
-
-// The keeper selects the members whose counters it reads at most this long before the time of a measurement.
-constexpr Duration kMaxSurveyDuration = 2s;
 
 constexpr Duration kMaxWaitTime = 5s;
 constexpr Duration kRetryDelay = 50ms;
@@ -25,8 +18,7 @@ QuotaGuard::QuotaGuard(MapClient& maps, const TenantClient& tenants)
     : maps_(maps),
       tenants_(tenants),
       runtime_(maps.get_client().get_runtime()),
-      reader_(maps.get_client(), maps.get_map(), std::bind_front(&MapClient::get_node_peer, &maps),
-              std::bind_front(&QuotaGuard::update_frozen_times, this)) {}
+      reader_(maps, std::bind_front(&QuotaGuard::handle_new_ledger, this)) {}
 
 bool QuotaGuard::has_recent_ledger() const { return reader_.get_measurement_time() >= runtime_.now() - kMaxLedgerAge; }
 
@@ -40,11 +32,7 @@ bool QuotaGuard::needs_ledger(const RequestContext& context, std::uint64_t key_h
 void QuotaGuard::handle_tenant_change() {
   const auto has_quota = [this](TenantId tenant) { return tenants_.find_quota(tenant).has_value(); };
   if (reader_.is_polling() || std::ranges::none_of(tenants_.list_tenant_ids(), has_quota)) return;
-  reader_.start_polling([this] { return maps_.get_controller_link().get_peer(); });
-}
-
-bool QuotaGuard::has_counted_all_groups(TimePoint time) const {
-  return reader_.get_ledger().frozen.empty() && reader_.get_measurement_time() >= time + kMaxSurveyDuration;
+  reader_.start_polling();
 }
 
 Task<Status> QuotaGuard::wait_for_ledger(const RequestContext& context, std::uint64_t key_hash) {
@@ -52,7 +40,10 @@ Task<Status> QuotaGuard::wait_for_ledger(const RequestContext& context, std::uin
   for (Duration delay = 1ms; needs_ledger(context, key_hash); delay = std::min(2 * delay, kRetryDelay)) {
     if (runtime_.now() >= deadline)
       co_return absl::UnavailableError("too few nodes answer to tell whether the tenant has reached its storage quota");
-    reader_.poll_early();
+    // In a partition between nodes, only the group's side has a ledger that counts it.
+    const std::vector<Group>& groups = maps_.get_map().groups;
+    const Group& group = groups[KeyLocation::select_group(static_cast<std::uint32_t>(key_hash), groups.size())];
+    reader_.poll_early(group.disks[runtime_.get_random().draw_below(group.disks.size())].node);
     co_await sleep_until(runtime_, std::min(deadline, runtime_.now() + delay));
   }
   co_return absl::OkStatus();
@@ -60,18 +51,20 @@ Task<Status> QuotaGuard::wait_for_ledger(const RequestContext& context, std::uin
 
 Status QuotaGuard::check_quota(const RequestContext& context) const {
   const std::optional<std::uint64_t> quota = tenants_.find_quota(context.tenant);
+  if (context.is_quota_exempt || !quota) return absl::OkStatus();
   const UsageLedger& ledger = reader_.get_ledger();
-  if (context.is_quota_exempt || !quota || std::cmp_less(ledger.get_byte_count(context.tenant), *quota))
-    return absl::OkStatus();
-  const auto has_flag = [&](DirtyFlagKind kind) {
-    return ledger.get_byte_count(get_flag_counter_id(context.tenant, kind)) > 0;
-  };
-  if (has_flag(DirtyFlagKind::kStalled) || (has_flag(DirtyFlagKind::kPending) && !ledger.frozen.empty())) {
-    return absl::UnavailableError(
-        "the tenant's storage quota is used up, but that may include deleted or replaced parts, whose size is unknown "
-        "until all groups are available; retry later");
-  }
-  return absl::OutOfRangeError("the tenant has reached its storage quota; delete objects or have the quota raised");
+  return evaluator_.check_quota(context.tenant, *quota, {ledger, reader_.get_measurement_time()},
+                                maps_.get_map().get_initial_group_count() << ledger.split_count, runtime_.now());
+}
+
+bool QuotaGuard::is_usage_uncertain(TenantId tenant) const {
+  const std::optional<std::uint64_t> quota = tenants_.find_quota(tenant);
+  return quota && QuotaEvaluator::is_usage_uncertain(tenant, *quota, reader_.get_ledger());
+}
+
+void QuotaGuard::handle_new_ledger(const UsageLedger& ledger) {
+  evaluator_.add_ledger({reader_.get_ledger(), reader_.get_measurement_time()}, ledger);
+  update_frozen_times(ledger);
 }
 
 void QuotaGuard::update_frozen_times(const UsageLedger& ledger) {

@@ -72,7 +72,6 @@ class Measurement {
     Status status = co_await load_newest_ledger();
     if (status.ok()) status = co_await sum_groups();
     if (status.ok()) co_await send_ledger();
-    if (!status.ok()) keep_newest_ledger();
     co_return status;
   }
 
@@ -219,15 +218,6 @@ class Measurement {
       maps_.get_node_peer(node).send_one_way(request);
       if (++sent_count % kCallBatchSize == 0) co_await sleep_for(runtime_, kCallBatchInterval);
     }
-  }
-
-  // This node may be the only one of its groups that reaches a holder of that ledger.
-  void keep_newest_ledger() {
-    const auto self = std::ranges::find(holders_, self_, &Holder::node);
-    if (self == holders_.end() || self->state.version >= version_) return;
-    const Duration node_time = runtime_.now().time_since_epoch() - get_ledger_age();
-    maps_.get_node_peer(self_).send_one_way(
-        control::StoreUsageLedger{std::nullopt, version_, std::move(ledger_), node_time});
   }
 
   NodeId self_;

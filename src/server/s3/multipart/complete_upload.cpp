@@ -185,28 +185,30 @@ Task<Result<bool>> list_requested_parts(Operation& operation, const Upload& uplo
   co_return object.upload_version.has_value();
 }
 
-// The uploads in which the completion of `upload` with `parts`, on `current`, leaves unreferenced attempts.
-std::vector<AffectedUpload> list_affected_uploads(const Upload& upload, const std::vector<RequestedPart>& parts,
-                                                  const CurrentObject& current) {
-  std::vector<AffectedUpload> uploads;
-  if (current.metadata && current.metadata->part_count > 0)
-    uploads.push_back({current.metadata->upload_id, upload.name});
+// Whether the completion with `parts` leaves attempts of its upload unreferenced.
+bool omits_attempts(const std::vector<RequestedPart>& parts) {
   const auto leaves_garbage = [](const RequestedPart& part) {
     return part.precedes_omitted_part || (part.stored && part.stored->has_other_attempts);
   };
-  if (parts.front().number > 1 || std::ranges::any_of(parts, leaves_garbage))
-    uploads.push_back({upload.id, upload.name});
-  return uploads;
+  return parts.front().number > 1 || std::ranges::any_of(parts, leaves_garbage);
 }
 
-// The announcements of the stored completion's request may have expired.
-Task<Status> take_over_completion(Operation& operation, UploadCloser& closer, const Upload& upload) {
-  const Result<Record> base = co_await operation.store.read_record(make_object_key(upload.name));
-  const Status status = co_await closer.finish_completion(upload);
-  operation.collector.schedule_upload(operation.identity.tenant, {upload.id, upload.name});
-  if (auto replaced = find_manifest_upload(upload.name, base.value_or(Record()), kReplacedPartsDelay))
-    operation.collector.schedule_upload(operation.identity.tenant, std::move(*replaced));
-  co_return status;
+// The nodes offer an entry sooner than the dirty flags that `UploadCloser` writes.
+Task<> store_collection_intents(const TenantStore& store, const Upload& upload, const std::vector<RequestedPart>& parts,
+                                const CurrentObject& current) {
+  const CollectionState state{upload.name, kReplacedPartsDelay};
+  if (current.metadata && current.metadata->part_count > 0)
+    (co_await store_collection_intent(store, current.metadata->upload_id, state)).IgnoreError();
+  if (omits_attempts(parts)) (co_await store_collection_intent(store, upload.id, state)).IgnoreError();
+}
+
+// Completes `upload` without a manifest, so all its parts become garbage.
+Task<Status> close_superseded_upload(Operation& operation, const Upload& upload, const ObjectMetadata& object) {
+  std::optional<AffectedUpload> affected = AffectedUpload{upload.id, upload.name};
+  const auto scheduling = operation.collector.defer_scheduling(operation.identity.tenant, affected);
+  const Status status = co_await flag_upload(operation.store, *affected, make_upload_key(upload.name, upload.id));
+  if (!status.ok()) co_return status;
+  co_return co_await close_upload_as_completed(operation.store, upload, object);
 }
 
 // Yields whether this request has completed `upload`. If not, the upload has changed. `object` is kept between the
@@ -217,8 +219,7 @@ Task<Result<bool>> try_complete_upload(Operation& operation, UploadCloser& close
     if (!status.ok() && !absl::IsAlreadyExists(status)) return status;
     return status.ok() && is_completed;
   };
-  if (upload.state.completion)
-    co_return convert_status(co_await take_over_completion(operation, closer, upload), false);
+  if (upload.state.completion) co_return convert_status(co_await closer.finish_completion(upload), false);
   Completion& completion = object.completion;
   if (object.upload_version != upload.version) {
     // Repeated parts may have caused the conflict, and would cause one during each further listing.
@@ -239,26 +240,13 @@ Task<Result<bool>> try_complete_upload(Operation& operation, UploadCloser& close
   if (is_conditional) {
     if (Status status = check_preconditions(operation.request, current->metadata); !status.ok()) co_return status;
   } else if (closer.is_superseded_by(*current)) {
-    const Status status = co_await close_upload_as_completed(operation.store, upload, completion.object);
-    operation.collector.schedule_upload(operation.identity.tenant, {upload.id, upload.name});
-    co_return convert_status(status, true);
+    co_return convert_status(co_await close_superseded_upload(operation, upload, completion.object), true);
   }
   completion.base_version = current->rank.version;
-  std::vector<AffectedUpload> affected_uploads = list_affected_uploads(upload, parts, *current);
   // Later attempts race other completions, and must not give them more time.
-  if (!closer.has_begun_completion()) {
-    for (AffectedUpload& affected : affected_uploads) {
-      const Status status =
-          co_await PartCollector::announce_upload(operation.store, affected, make_object_key(upload.name));
-      if (!status.ok()) co_return status;
-    }
-  }
-  const Status status = co_await closer.begin_completion(upload, completion, is_conditional);
-  // A completion that a concurrent write has superseded succeeds without a manifest.
-  if (status.ok() && !closer.get_applied_object()) affected_uploads.push_back({upload.id, upload.name});
-  for (AffectedUpload& affected : affected_uploads)
-    operation.collector.schedule_upload(operation.identity.tenant, std::move(affected));
-  co_return convert_status(status, true);
+  if (!closer.has_begun_completion()) co_await store_collection_intents(operation.store, upload, parts, *current);
+  co_return convert_status(co_await closer.begin_completion(upload, completion, is_conditional, omits_attempts(parts)),
+                           true);
 }
 
 // The MD5 of an object that consists of `parts`.
@@ -292,7 +280,7 @@ Task<Result<ObjectMetadata>> find_earlier_completion(Operation& operation, const
 Task<Result<ObjectMetadata>> complete_upload(Operation& operation, std::vector<RequestedPart>& parts) {
   const Bytes md5 = combine_etags(operation.digests, parts);
   AssembledObject object;
-  UploadCloser closer(operation.store, operation.buckets);
+  UploadCloser closer(operation.store, operation.buckets, &operation.collector.get_upload_collector());
   ConflictBackoff backoff(operation.store.get_runtime());
   Result<ObjectMetadata> result;
   while (true) {

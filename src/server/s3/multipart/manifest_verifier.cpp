@@ -22,7 +22,8 @@ Task<Result<bool>> try_verify_manifest(TenantStore& store, BucketCache& buckets,
   if (current->version != version) co_return false;
   if (!upload->exists) co_return true;
   const Upload open_upload{name, object.upload_id, upload->version};
-  const Status status = co_await UploadCloser(store, buckets).close_completed_upload(open_upload, version, object);
+  const Status status =
+      co_await UploadCloser(store, buckets, /*collector=*/nullptr).close_completed_upload(open_upload, version, object);
   if (!status.ok()) co_return status;
   co_return true;
 }

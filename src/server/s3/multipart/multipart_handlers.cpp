@@ -24,18 +24,34 @@ Task<Status> check_part_in_object(Operation& operation, const PartKey& part) {
   co_return is_referenced ? absl::OkStatus() : make_missing_upload_error();
 }
 
-// Makes the attempt with `metadata` the current one. Yields whether the part had a pointer before.
+Bytes make_pointer_key(const PartKey& part) {
+  return make_part_key({part.upload_id, part.part_number, kPartPointerId});
+}
+
+// Each attempt claims two versions of its part's pointer: one before its own commit, and one for the pointer's. So a
+// higher counter shows another attempt, even if that is concurrent or has stopped before its pointer.
+constexpr std::uint64_t kClaimsPerAttempt = 2;
+
+Task<Status> claim_part_pointer(const TenantStore& store, const PartKey& part) {
+  TenantStore free_store = store.make_check_store();
+  co_return convert_busy_to_unavailable((co_await free_store.create_writer(make_pointer_key(part), 0, {})).status());
+}
+
+// Makes the attempt with `metadata` the current one. Yields whether the part had a pointer before. Resets `upload`
+// after the commit of a part's only attempt.
 Task<Result<bool>> write_part_pointer(Operation& operation, const PartKey& part, Bytes metadata,
-                                      AffectedUpload& upload) {
+                                      std::optional<AffectedUpload>& upload) {
   TenantStore& store = operation.store;
-  const Bytes key = make_part_key({part.upload_id, part.part_number, kPartPointerId});
+  const Bytes key = make_pointer_key(part);
   const auto writer = co_await store.write_bytes(key, {}, std::nullopt);
   if (!writer.ok()) co_return writer.status();
   const bool had_pointer = (*writer)->get_previous_record().exists;
-  if (had_pointer) {
-    if (Status status = co_await PartCollector::announce_upload(store, upload, key); !status.ok()) co_return status;
+  const bool has_other_attempts = had_pointer || (*writer)->get_version().counter > kClaimsPerAttempt;
+  if (has_other_attempts) {
+    if (Status status = co_await PartCollector::announce_upload(store, *upload, key); !status.ok()) co_return status;
   }
   if (Status status = co_await store.commit_object(**writer, std::move(metadata)); !status.ok()) co_return status;
+  if (!has_other_attempts) upload.reset();
   co_return had_pointer;
 }
 
@@ -46,9 +62,27 @@ Task<Status> check_committed_part(Operation& operation, const Upload& upload, co
   const std::vector<StoredPart> parts = {{.key = part, .metadata = metadata}};
   Status status = co_await operation.check_bucket();
   if (status.ok())
-    status = co_await order_parts_with_completions(operation.store, operation.buckets, upload, parts, had_pointer);
+    status = co_await order_parts_with_completions(operation, operation.store, upload, parts, had_pointer);
   if (!is_missing_upload_error(status)) co_return status;
   co_return co_await check_part_in_object(operation, part);
+}
+
+// Commits the attempt and its pointer, and has the upload's other attempts taken off the quota.
+Task<Status> commit_part(Operation& operation, const Upload& upload, const PartKey& part, const PartMetadata& metadata,
+                         ObjectWriter& writer) {
+  if (Status status = co_await claim_part_pointer(operation.store, part); !status.ok()) co_return status;
+  const Bytes encoded = encode_stored(metadata);
+  operation.collector.schedule_sweep(operation.identity.tenant);
+  std::optional<AffectedUpload> affected = AffectedUpload{upload.id, upload.name};
+  const auto scheduling = operation.collector.defer_scheduling(operation.identity.tenant, affected);
+  Status status = co_await operation.store.commit_object(writer, encoded);
+  // The writes of one key order the attempts by their ends, whatever the gateways' clocks say.
+  Result<bool> had_pointer = false;
+  if (status.ok()) had_pointer = co_await write_part_pointer(operation, part, encoded, affected);
+  status.Update(had_pointer.status());
+  if (status.ok()) status = co_await check_committed_part(operation, upload, part, metadata, *had_pointer);
+  if (!status.ok() && !affected) affected = AffectedUpload{upload.id, upload.name};
+  co_return status;
 }
 
 // Stores one attempt of a part, from the request body or from the copy source.
@@ -87,16 +121,7 @@ Task<Result<PartMetadata>> store_part(Operation& operation, bool is_copy) {
 
   PartMetadata metadata{operation.get_name(), operation.get_timestamp(), content->digests.md5,
                         content->digests.checksum};
-  const Bytes encoded = encode_stored(metadata);
-  operation.collector.schedule_sweep(operation.identity.tenant);
-  Status status = co_await operation.store.commit_object(*content->writer, encoded);
-  // The writes of one key order the attempts by their ends, whatever the gateways' clocks say.
-  Result<bool> had_pointer = false;
-  AffectedUpload affected{upload->id, upload->name};
-  if (status.ok()) had_pointer = co_await write_part_pointer(operation, part, encoded, affected);
-  status.Update(had_pointer.status());
-  if (status.ok()) status = co_await check_committed_part(operation, *upload, part, metadata, *had_pointer);
-  if (!status.ok() || *had_pointer) operation.collector.schedule_upload(operation.identity.tenant, std::move(affected));
+  Status status = co_await commit_part(operation, *upload, part, metadata, *content->writer);
   if (status.ok()) status = co_await operation.store.confirm_commit(*content->writer);
   if (!status.ok()) co_return status;
   co_return metadata;
@@ -116,7 +141,9 @@ Task<Status> store_upload(Operation& operation, UniqueId id, const UploadMetadat
   const Result<BucketIdentity> later_bucket = co_await operation.buckets.find_bucket(store, name.bucket);
   if (later_bucket.ok() ? later_bucket->creation_time == *bucket : !is_missing_bucket_error(later_bucket.status()))
     co_return later_bucket.status();
-  const Result<bool> is_aborted = co_await UploadCloser(store, operation.buckets).abort_upload(name, id);
+  const Result<bool> is_aborted =
+      co_await UploadCloser(store, operation.buckets, &operation.collector.get_upload_collector())
+          .abort_upload(name, id);
   co_return is_aborted.ok() ? make_missing_bucket_error(name.bucket) : is_aborted.status();
 }
 

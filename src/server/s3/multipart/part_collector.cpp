@@ -16,18 +16,7 @@ constexpr Duration kMaxSweepDelay = 1s;
 
 constexpr Duration kMaxProbeDuration = 1s;
 
-Task<Status> flag_upload(const TenantStore& store, AffectedUpload& upload, Bytes written_key) {
-  return store_pending_flag(store, upload.id, {upload.object, upload.delay}, std::move(written_key), upload.flag_keys);
-}
-
 }  // namespace
-
-std::optional<AffectedUpload> find_manifest_upload(const ObjectName& object, const Record& record, Duration delay) {
-  if (!record.exists) return std::nullopt;
-  const Result<ObjectMetadata> metadata = decode_stored<ObjectMetadata>(record.metadata);
-  if (!metadata.ok() || metadata->part_count == 0) return std::nullopt;
-  return AffectedUpload{metadata->upload_id, object, delay};
-}
 
 // One pass over the parts of one tenant. It deletes those that have been garbage for `kPartSweepInterval`.
 class PartCollector::Sweep {
@@ -62,7 +51,8 @@ class PartCollector::Sweep {
       // A closed upload never opens again.
       const auto open_upload = co_await load_upload(store_, upload.object, upload.upload_id, /*reads_state=*/false);
       state_.needs_sweep |= open_upload.ok() && open_upload->has_value();
-      if (!open_upload.ok() || open_upload->has_value()) co_return open_upload.status();
+      if (!open_upload.ok()) co_return open_upload.status();
+      if (open_upload->has_value()) co_return co_await check_entry(upload, find_replaced_attempts(upload));
     }
     Result<UploadGarbage> garbage = co_await find_unreferenced_keys(store_, upload);
     if (!garbage.ok() || garbage->parts.empty()) co_return garbage.status();
@@ -81,18 +71,21 @@ class PartCollector::Sweep {
         status = co_await clear_credits(store_, upload.object, upload.upload_id);
       if (!status.ok()) co_return status;
       AffectedUpload affected{upload.upload_id, upload.object};
-      status =
-          co_await delete_garbage(store_, std::move(*garbage), {affected.object, affected.delay}, affected.flag_keys);
+      status = co_await collector_.uploads_.erase_garbage(store_, std::move(*garbage),
+                                                          {affected.object, affected.delay}, affected.flag_keys);
       if (!affected.flag_keys.empty()) collector_.schedule_upload(store_.get_tenant(), std::move(affected));
       co_return status;
     }
     state_.needs_sweep = true;
     if (candidates_.size() < kMaxCandidateCount) candidates_.emplace(upload.upload_id, candidate);
-    if (garbage->byte_count == 0 || upload.has_marker() || !store_.has_format4()) co_return absl::OkStatus();
+    co_return co_await check_entry(upload, std::move(*garbage));
+  }
 
-    // Garbage that no request has named counts against the quota until it has an entry.
+  // Garbage that no request has named counts against the quota until it is in an entry.
+  Task<Status> check_entry(const UploadKeys& upload, UploadGarbage garbage) {
+    if (garbage.byte_count == 0 || upload.has_marker() || !store_.has_format4()) co_return absl::OkStatus();
     const Result<StoredCollection> entry = co_await load_collection(store_, upload.upload_id);
-    if (entry.ok() && entry->state.phase != garbage->phase)
+    if (entry.ok() && (entry->state.phase != garbage.phase || entry->garbage_bytes < garbage.byte_count))
       collector_.schedule_upload(store_.get_tenant(), {upload.upload_id, upload.object});
     co_return entry.status();
   }
@@ -127,12 +120,15 @@ Task<Status> PartCollector::announce_current_upload(const TenantStore& store, Ob
   const Result<Record> record = co_await free_store.read_record(make_object_key(object));
   std::optional<AffectedUpload> current = find_manifest_upload(object, record.value_or(Record()), delay);
   if (!current) co_return absl::OkStatus();
+  if (upload) schedule_upload(store.get_tenant(), std::move(*upload));
   upload = std::move(current);
   co_return co_await announce_upload(store, *upload, make_object_key(object));
 }
 
+// After a conflict, the object was replaced instead. So only the delete's success or its tombstone shortens the delay.
 Task<Status> PartCollector::delete_object_version(TenantStore& store, ObjectName object, Record record) {
-  std::optional<AffectedUpload> upload = find_manifest_upload(object, record, kDeletedPartsDelay);
+  std::optional<AffectedUpload> upload = find_manifest_upload(object, record);
+  const auto scheduling = defer_scheduling(store.get_tenant(), upload);
   Bytes metadata;
   if (upload) {
     const Result<bool> can_collect = co_await announce_delete(store, *upload);
@@ -141,7 +137,7 @@ Task<Status> PartCollector::delete_object_version(TenantStore& store, ObjectName
   }
   const Status status =
       co_await store.delete_object(make_object_key(object), record.version, nullptr, std::move(metadata));
-  if (upload) schedule_upload(store.get_tenant(), *upload);
+  if (upload && status.ok()) upload->delay = kDeletedPartsDelay;
   co_return status;
 }
 
@@ -159,28 +155,27 @@ Task<Result<bool>> PartCollector::announce_delete(const TenantStore& store, Affe
 
 Task<Result<bool>> PartCollector::abort_upload(TenantStore& store, BucketCache& buckets, ObjectName object,
                                                UniqueId id) {
-  AffectedUpload upload{id, object};
-  if (Status status = co_await flag_upload(store, upload, make_upload_key(object, id)); !status.ok()) co_return status;
-  const Status status = co_await store_collection_intent(store, id, {object, upload.delay});
+  std::optional<AffectedUpload> upload = AffectedUpload{id, object};
+  const auto scheduling = defer_scheduling(store.get_tenant(), upload);
+  if (Status status = co_await flag_upload(store, *upload, make_upload_key(object, id)); !status.ok()) co_return status;
+  const Status status = co_await store_collection_intent(store, id, {object, kReplacedPartsDelay});
   const bool needs_credit = store.has_format4() && is_outage(status);
-  const Result<bool> is_aborted = co_await UploadCloser(store, buckets).abort_upload(object, id, needs_credit);
-  schedule_upload(store.get_tenant(), std::move(upload));
-  co_return is_aborted;
+  co_return co_await UploadCloser(store, buckets, &uploads_).abort_upload(object, id, needs_credit);
 }
 
 void PartCollector::schedule_upload(TenantId tenant, AffectedUpload upload) {
   schedule_sweep(tenant);
-  uploads_.schedule_upload(tenant, upload.id, {std::move(upload.object), upload.delay}, std::move(upload.flag_keys));
+  uploads_.schedule_upload(tenant, std::move(upload));
 }
 
 Task<> PartCollector::sweep_tenant(TenantId tenant, TenantState& state) {
   state.needs_sweep = false;
   TenantStore store(runtime_, objects_, tenant);
   const Status status =
-      co_await state.expirer.visit_uploads(store, [this, tenant](const Upload& upload, bool is_aborted) {
+      co_await state.expirer.visit_uploads(store, [this, tenant](AffectedUpload upload, bool has_completion) {
         schedule_sweep(tenant);
-        is_aborted ? schedule_upload(tenant, {upload.id, upload.name})
-                   : uploads_.schedule_completion(tenant, upload.id, upload.name);
+        has_completion ? uploads_.schedule_completion(tenant, upload.id, std::move(upload.object))
+                       : schedule_upload(tenant, std::move(upload));
       });
   if (!status.ok())
     runtime_.get_logger().warn("expiring the S3 uploads of tenant {} failed: {}", tenant, status.ToString());

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <functional>
 #include <map>
 #include <optional>
@@ -20,17 +22,6 @@ inline constexpr Duration kFullSweepInterval = 24h;
 // A completion marker protects the parts for at least this long, and until the store refuses its manifest.
 inline constexpr Duration kCompletionMarkerLifetime = 24h;
 
-// An upload in which a write may leave garbage.
-struct AffectedUpload {
-  UniqueId id;
-  ObjectName object;
-  Duration delay = kReplacedPartsDelay;  // Only the delete of the object may shorten it.
-  DirtyFlagKeys flag_keys;               // Those that its announcements have written.
-};
-
-// Returns no value unless `record`, of the key of `object`, is a manifest.
-std::optional<AffectedUpload> find_manifest_upload(const ObjectName& object, const Record& record, Duration delay);
-
 // Deletes the parts that no object and no open upload refers to. Requests name the uploads that they may have left
 // garbage in, and sweeps find the rest. Any number of gateways may sweep the same tenant. docs/developers/s3-format.md
 // gives the argument that it never deletes a live part.
@@ -45,16 +36,17 @@ class PartCollector {
   void schedule_sweep(TenantId tenant);
 
   // Call before the write of `written_key`, so that another gateway collects `upload` if this one stops. It needs only
-  // the group of that key. After a failure, the write must not begin.
+  // the group of that key. After a failure, the write must not begin. `schedule_upload` follows in any case.
   static Task<Status> announce_upload(const TenantStore& store, AffectedUpload& upload, Bytes written_key);
 
   // The same before the delete of the upload's object. Yields false if the collector lacks a group that it needs, so
   // that only `delete_object_version` would take the parts off the quota.
   static Task<Result<bool>> announce_delete(const TenantStore& store, AffectedUpload& upload);
 
-  // The same for the upload of the object's current version. Sets `upload` unless that has no parts, or is unreadable.
-  static Task<Status> announce_current_upload(const TenantStore& store, ObjectName object, Duration delay,
-                                              std::optional<AffectedUpload>& upload);
+  // The same for the upload of the object's current version. Unless that has no parts or is unreadable, it schedules
+  // the earlier value of `upload`, and replaces it.
+  Task<Status> announce_current_upload(const TenantStore& store, ObjectName object, Duration delay,
+                                       std::optional<AffectedUpload>& upload);
 
   // Deletes `record`, of the key of `object`, and collects its parts. Fails with kAlreadyExists, and without effect, if
   // the key has another version.
@@ -65,6 +57,16 @@ class PartCollector {
 
   // Call after the write, whatever its result.
   void schedule_upload(TenantId tenant, AffectedUpload upload);
+
+  // The result calls `schedule_upload` at its destruction if `upload` has a value then, so also for a cancelled
+  // request.
+  [[nodiscard]] auto defer_scheduling(TenantId tenant, std::optional<AffectedUpload>& upload) {
+    return absl::Cleanup([this, tenant, &upload] {
+      if (upload) schedule_upload(tenant, std::move(*upload));
+    });
+  }
+
+  UploadCollector& get_upload_collector() { return uploads_; }
 
  private:
   // A closed upload with parts that looked unreferenced.

@@ -28,7 +28,7 @@ bool may_conflict_with_completion(const Upload& upload, const std::vector<Stored
 
 }  // namespace
 
-Task<Status> order_parts_with_completions(TenantStore& store, BucketCache& buckets, const Upload& upload,
+Task<Status> order_parts_with_completions(Operation& operation, TenantStore& store, const Upload& upload,
                                           const std::vector<StoredPart>& parts, bool had_pointers) {
   const Result<Record> record = co_await store.read_record(make_upload_key(upload.name, upload.id));
   if (!record.ok()) co_return record.status();
@@ -44,7 +44,8 @@ Task<Status> order_parts_with_completions(TenantStore& store, BucketCache& bucke
     Status status;
     if (current.state.completion) {
       if (!has_other_attempt(current.state.completion->manifest, parts)) co_return absl::OkStatus();
-      status = co_await UploadCloser(store, buckets).finish_completion(std::move(current));
+      UploadCloser closer(store, operation.buckets, &operation.collector.get_upload_collector());
+      status = co_await closer.finish_completion(std::move(current));
     } else {
       // A completion lists the parts after it has read the version that it replaces, so any later version suffices.
       if (current.version != record->version || !may_conflict_with_completion(current, parts, had_pointers))
@@ -62,7 +63,7 @@ Task<Status> order_parts_with_completions(TenantStore& store, BucketCache& bucke
 Task<Status> order_listed_parts(Operation& operation, const Upload& upload, const std::vector<StoredPart>& parts) {
   TenantStore store = operation.store.make_check_store();
   co_return convert_busy_to_unavailable(
-      co_await order_parts_with_completions(store, operation.buckets, upload, parts, /*had_pointers=*/true));
+      co_await order_parts_with_completions(operation, store, upload, parts, /*had_pointers=*/true));
 }
 
 }  // namespace tierq::s3

@@ -9,7 +9,7 @@ namespace tierq::s3 {
 
 // Call after `parts` were current. Succeeds if the upload is open, and no completion can use other content that one of
 // them has replaced. `had_pointers` is false only if they are known to have replaced no pointer.
-Task<Status> order_parts_with_completions(TenantStore& store, BucketCache& buckets, const Upload& upload,
+Task<Status> order_parts_with_completions(Operation& operation, TenantStore& store, const Upload& upload,
                                           const std::vector<StoredPart>& parts, bool had_pointers);
 
 // The same, free of charge, before a response depends on a listing: the requests that wrote `parts` may have stopped

@@ -3,16 +3,13 @@
 #include "base/checksum.h"
 #include "runtime/storage_keys.h"
 #include "server/s3/request/error.h"
-#include "server/s3/s3_limits.h"
 #include "storage/store/dirty_flag.h"
 
 namespace tierq::s3 {
 namespace {
 
-// The nodes offer a pending flag to other gateways after these times, so they exceed those of the writes that it
-// covers.
-constexpr Duration kPendingTimeout = 2 * kStoreTimeout;
-constexpr Duration kPendingTimeoutPerKey = 100ms;
+// The nodes then offer the flag to other gateways. Without a fault, it is removed within about a second.
+constexpr Duration kFlagTimeout = 5s;
 
 // Exceeds the longest delay between the retries of a collector, each of which writes the flag again.
 constexpr Duration kStalledTimeout = 90s;
@@ -40,6 +37,23 @@ Task<Status> put_flag(TenantStore& store, Bytes key, const CollectionState& stat
   return store.put_object(std::move(key), {}, wire::encode(entry));
 }
 
+Task<Status> store_flag_in_group(const TenantStore& store, DirtyFlagKind kind, UniqueId upload_id,
+                                 CollectionState state, Bytes written_key, DirtyFlagKeys& flag_keys) {
+  if (!store.has_format4()) co_return absl::OkStatus();
+  TenantStore free_store = store.make_check_store();
+  Bytes key = make_flag_key_prefix(kind, upload_id) + format_id(free_store.generate_id());
+  // A key's group depends only on its CRC, also after splits.
+  key += make_crc32c_suffix(compute_crc32c(make_tenant_key(store.get_tenant(), key)),
+                            compute_crc32c(make_tenant_key(store.get_tenant(), written_key)));
+  // A write that fails or is cancelled may still apply.
+  flag_keys.insert(key);
+  const Status status = co_await put_flag(free_store, key, state, kFlagTimeout);
+  if (!absl::IsOutOfRange(status)) co_return convert_busy_to_unavailable(status);
+  // A full cluster may refuse the flag, and needs its deletes all the more.
+  flag_keys.erase(key);
+  co_return absl::OkStatus();
+}
+
 }  // namespace
 
 std::optional<UniqueId> parse_dirty_flag_key(std::string_view key) {
@@ -47,18 +61,15 @@ std::optional<UniqueId> parse_dirty_flag_key(std::string_view key) {
 }
 
 Task<Status> store_pending_flag(const TenantStore& store, UniqueId upload_id, CollectionState state, Bytes written_key,
-                                DirtyFlagKeys& flag_keys, std::size_t key_count) {
-  if (!store.has_format4() || !store.has_quota()) co_return absl::OkStatus();
-  TenantStore free_store = store.make_check_store();
-  Bytes key = make_flag_key_prefix(DirtyFlagKind::kPending, upload_id) + format_id(free_store.generate_id());
-  // A key's group depends only on its CRC, also after splits.
-  key += make_crc32c_suffix(compute_crc32c(make_tenant_key(store.get_tenant(), key)),
-                            compute_crc32c(make_tenant_key(store.get_tenant(), written_key)));
-  const Duration timeout = kPendingTimeout + (static_cast<std::int64_t>(key_count) * kPendingTimeoutPerKey);
-  const Status status = co_await put_flag(free_store, key, state, timeout);
-  if (status.ok()) flag_keys.insert(std::move(key));
-  // A full cluster may refuse the flag, and needs its deletes all the more.
-  co_return absl::IsOutOfRange(status) ? absl::OkStatus() : convert_busy_to_unavailable(status);
+                                DirtyFlagKeys& flag_keys) {
+  return store_flag_in_group(store, DirtyFlagKind::kPending, upload_id, std::move(state), std::move(written_key),
+                             flag_keys);
+}
+
+Task<Status> store_erasure_flag(const TenantStore& store, UniqueId upload_id, CollectionState state,
+                                DirtyFlagKeys& flag_keys) {
+  return store_flag_in_group(store, DirtyFlagKind::kStalled, upload_id, std::move(state),
+                             make_collection_key(upload_id), flag_keys);
 }
 
 Task<Status> store_stalled_flag(const TenantStore& store, UniqueId upload_id, CollectionState state,

@@ -14,10 +14,14 @@ using DirtyFlagKeys = std::set<Bytes>;
 std::optional<UniqueId> parse_dirty_flag_key(std::string_view key);
 
 // Call before a write of `written_key` that may change the upload's garbage. The flag is in the group of that key, so
-// the write depends on no further group, and no ledger has the write without the flag. Adds the flag's key to
-// `flag_keys`, unless the tenant has no quota. `key_count` is the number of keys that the caller will write.
+// the write depends on no further group. Adds the flag's key to `flag_keys`.
 Task<Status> store_pending_flag(const TenantStore& store, UniqueId upload_id, CollectionState state, Bytes written_key,
-                                DirtyFlagKeys& flag_keys, std::size_t key_count = 1);
+                                DirtyFlagKeys& flag_keys);
+
+// Call before parts leave the upload's entry for their deletion. The flag is a stalled one in the group of the entry,
+// so no ledger has that change without it. Adds the flag's key to `flag_keys`.
+Task<Status> store_erasure_flag(const TenantStore& store, UniqueId upload_id, CollectionState state,
+                                DirtyFlagKeys& flag_keys);
 
 // Writes a flag in any available group. An upload has few such keys, which its collectors share.
 Task<Status> store_stalled_flag(const TenantStore& store, UniqueId upload_id, CollectionState state,

@@ -4,8 +4,10 @@
 #include <vector>
 
 #include "server/s3/bucket/orphaned_objects.h"
+#include "server/s3/multipart/upload_collector.h"
 #include "server/s3/multipart/upload_credit.h"
 #include "server/s3/object/conflict_backoff.h"
+#include "server/s3/object/pipeline.h"
 #include "server/s3/request/conditions.h"
 
 namespace tierq::s3 {
@@ -27,6 +29,51 @@ bool is_still_missing(const Completion& completion, const Position& position) {
 }
 
 }  // namespace
+
+// The dirty flags of one commit of a manifest: for its own upload, and for that of the manifest that it replaces. They
+// are written beside the attempt's other steps, which must not give competing completions more time. The destructor
+// hands both uploads to the collector.
+class UploadCloser::CommitFlags {
+ public:
+  CommitFlags(UploadCloser& closer, const Upload& upload, const ObjectWriter& writer, bool omits_attempts)
+      : closer_(closer),
+        own_upload_{upload.id, upload.name},
+        replaced_upload_(find_manifest_upload(upload.name, writer.get_previous_record())),
+        omits_attempts_(omits_attempts),
+        writes_(closer.store_.get_runtime()) {
+    const TenantStore::UncancellableScope scope(closer.store_);  // As the commit that they precede.
+    writes_.start_task(flag_upload(closer.store_, own_upload_, make_object_key(upload.name)));
+    if (replaced_upload_)
+      writes_.start_task(flag_upload(closer.store_, *replaced_upload_, make_object_key(upload.name)));
+  }
+  CommitFlags(const CommitFlags&) = delete;
+  CommitFlags& operator=(const CommitFlags&) = delete;
+
+  ~CommitFlags() {
+    UploadCollector& collector = *closer_.collector_;
+    const TenantId tenant = closer_.store_.get_tenant();
+    if (replaced_upload_) collector.schedule_upload(tenant, *replaced_upload_);
+    if (omits_attempts_) {
+      collector.schedule_upload(tenant, own_upload_);
+      own_upload_.flag_keys.clear();
+    }
+    collector.watch_manifest(tenant, own_upload_);
+  }
+
+  // The commit must not begin before this has succeeded.
+  Task<Status> wait_until_stored() {
+    Status status;
+    while (writes_.get_size() > 0) status.Update(co_await writes_.take_result());
+    co_return status;
+  }
+
+ private:
+  UploadCloser& closer_;
+  AffectedUpload own_upload_;
+  std::optional<AffectedUpload> replaced_upload_;
+  bool omits_attempts_;
+  Pipeline<Status> writes_;
+};
 
 Task<Result<std::unique_ptr<ObjectWriter>>> UploadCloser::create_manifest_writer(const Upload& upload,
                                                                                  const Completion& completion) {
@@ -69,7 +116,8 @@ bool UploadCloser::is_superseded_by(const CurrentObject& current) const {
              current.metadata->fields.end();
 }
 
-Task<Status> UploadCloser::begin_completion(Upload upload, Completion completion, bool is_conditional) {
+Task<Status> UploadCloser::begin_completion(Upload upload, Completion completion, bool is_conditional,
+                                            bool omits_attempts) {
   has_begun_completion_ = true;
   const Result<Duration> bucket = co_await buckets_.retain_bucket(store_, upload.name.bucket);
   if (!bucket.ok()) co_return bucket.status();
@@ -80,9 +128,11 @@ Task<Status> UploadCloser::begin_completion(Upload upload, Completion completion
   set_bucket_creation_time(completion.object, *bucket);
   set_object_date(completion.object, upload.metadata.creation_time, (*writer)->get_previous_record(),
                   store_.get_runtime().get_wall_time().time_since_epoch());
+  CommitFlags flags(*this, upload, **writer, omits_attempts);
   if (Status status = co_await record_attempt(upload, std::move(completion), **writer); !status.ok()) co_return status;
 
   const TenantStore::UncancellableScope scope(store_);
+  if (Status status = co_await flags.wait_until_stored(); !status.ok()) co_return status;
   const Status status = co_await store_.commit_object(**writer, encode_stored(upload.state.completion->object));
   if (status.ok()) {
     const Status closed = co_await finish_commit(upload, **writer);
@@ -157,9 +207,11 @@ Task<Result<bool>> UploadCloser::advance_from_base(Upload& upload, const Current
       co_return status;
     co_return false;
   }
+  CommitFlags flags(*this, upload, **writer, /*omits_attempts=*/true);
   if (Status status = co_await record_attempt(upload, completion, **writer); !status.ok()) co_return status;
   const TenantStore::UncancellableScope scope(store_);
-  Status status = co_await store_.commit_object(**writer, encode_stored(completion.object));
+  Status status = co_await flags.wait_until_stored();
+  if (status.ok()) status = co_await store_.commit_object(**writer, encode_stored(completion.object));
   if (status.ok()) status = co_await finish_commit(upload, **writer);
   if (!status.ok() && !is_missing_bucket_error(status)) co_return status;
   co_return true;

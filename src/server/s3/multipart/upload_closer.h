@@ -9,6 +9,8 @@
 
 namespace tierq::s3 {
 
+class UploadCollector;
+
 // Completes or aborts uploads. docs/developers/s3-format.md has the protocol, and spec/completion.pml the model.
 //
 // Invariants: every commit of a manifest is conditional on the base that the upload's key names, so at most one
@@ -19,11 +21,15 @@ namespace tierq::s3 {
 // kAlreadyExists means that a key has changed: read the upload again.
 class UploadCloser {
  public:
-  UploadCloser(TenantStore& store, BucketCache& buckets) : store_(store), buckets_(buckets) {}
+  // `collector` gets the uploads in which the commit of a manifest may leave garbage. It may be null only for
+  // `close_completed_upload`.
+  UploadCloser(TenantStore& store, BucketCache& buckets, UploadCollector* collector)
+      : store_(store), buckets_(buckets), collector_(collector) {}
 
   // Replaces the object that has `completion.base_version`. `upload` has no completion. Unless `is_conditional`, it
   // succeeds without a manifest if a concurrent write supersedes it. Use one closer for all attempts of a request.
-  Task<Status> begin_completion(Upload upload, Completion completion, bool is_conditional);
+  // `omits_attempts` means that the upload has parts that the manifest lacks.
+  Task<Status> begin_completion(Upload upload, Completion completion, bool is_conditional, bool omits_attempts);
 
   [[nodiscard]] bool has_begun_completion() const { return has_begun_completion_; }
 
@@ -53,6 +59,8 @@ class UploadCloser {
   [[nodiscard]] std::optional<Version> get_reopened_version() const { return reopened_version_; }
 
  private:
+  class CommitFlags;
+
   // Yields true if it has closed the upload, and its manifest has never applied.
   Task<Result<bool>> resolve_completion(Upload& upload, bool is_abort);
 
@@ -74,6 +82,7 @@ class UploadCloser {
 
   TenantStore& store_;
   BucketCache& buckets_;
+  UploadCollector* collector_;
   bool has_begun_completion_ = false;
   std::optional<Rank> first_attempt_;  // Of the first manifest of `begin_completion`.
   std::optional<ObjectMetadata> applied_object_;

@@ -36,7 +36,9 @@ Task<Bytes> make_abort_credit(TenantStore& store, ObjectName object, UniqueId id
   bool is_partial = false;
   const Result<UploadKeys> upload = co_await list_upload_keys(store, id, is_partial);
   // A completion of version 0.5.0 may still use the parts of an upload with a marker.
-  co_return upload.ok() && !upload->has_marker() ? encode_credit(id, sum_largest_attempts(*upload)) : Bytes();
+  if (!upload.ok() || upload->has_marker()) co_return Bytes();
+  // The entry may subtract any attempt whose pointer is in an unavailable group.
+  co_return encode_credit(id, sum_current_attempts(*upload, /*includes_unnamed_parts=*/!is_partial));
 }
 
 Task<Status> clear_credits(const TenantStore& store, ObjectName object, UniqueId id) {

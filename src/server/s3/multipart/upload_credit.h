@@ -10,8 +10,8 @@ namespace tierq::s3 {
 // The metadata for the tombstone of `manifest`, which is the object of the upload `id`.
 Bytes make_delete_credit(UniqueId id, const Record& manifest);
 
-// For the abort of an upload without a completion. It covers one attempt of each part in the available groups. Empty if
-// the object's key may have a credit for them.
+// For the abort of an upload without a completion. It covers the current attempts in the available groups. Empty if the
+// object's key may have a credit for them.
 Task<Bytes> make_abort_credit(TenantStore& store, ObjectName object, UniqueId id);
 
 // Call after seeing the upload's phase, and only while its entry is available. Free of charge.

@@ -47,7 +47,7 @@ Task<Status> UploadExpirer::visit_upload(TenantStore& store, const KeyedRecord& 
   if (!loaded.ok() || !loaded->has_value()) co_return loaded.status();
   Upload& upload = **loaded;
   if (upload.state.completion) {
-    collect_upload(upload, /*is_aborted=*/false);
+    collect_upload({upload.id, upload.name}, /*has_completion=*/true);
     co_return absl::OkStatus();
   }
   // A repeated part changes the key's version, but not its age.
@@ -56,8 +56,10 @@ Task<Status> UploadExpirer::visit_upload(TenantStore& store, const KeyedRecord& 
     if (!is_write_due()) co_return absl::OkStatus();
     const Duration age = upload.state.age + (runtime.now() - observation.first_seen);
     if (age >= kUploadLifetime) {
-      const Status status = co_await close_upload(store, upload);
-      collect_upload(upload, /*is_aborted=*/status.ok());
+      AffectedUpload affected{upload.id, upload.name};
+      Status status = co_await flag_upload(store, affected, entry.key);
+      if (status.ok()) status = co_await close_upload(store, upload);
+      collect_upload(std::move(affected), /*has_completion=*/false);
       co_return status;
     }
     if (Status status = co_await replace_upload_state(store, upload, {.age = age}); !status.ok()) co_return status;

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 
+#include "server/s3/multipart/affected_upload.h"
 #include "server/s3/multipart/stored_upload.h"
 
 namespace tierq::s3 {
@@ -15,9 +16,9 @@ inline constexpr Duration kUploadLifetime = 7 * 24h;
 // counts twice.
 class UploadExpirer {
  public:
-  using UploadHandler = std::function<void(const Upload&, bool is_aborted)>;
+  using UploadHandler = std::function<void(AffectedUpload, bool has_completion)>;
 
-  // Call periodically. `collect_upload` gets each upload that it has aborted or that has a completion.
+  // Call periodically. `collect_upload` gets each upload that it has tried to abort or that has a completion.
   Task<Status> visit_uploads(TenantStore& store, UploadHandler collect_upload);
 
   [[nodiscard]] bool has_uploads() const { return !observations_.empty(); }

@@ -1,9 +1,9 @@
 #include "server/s3/multipart/upload_garbage.h"
 
 #include <algorithm>
-#include <map>
+#include <ranges>
+#include <utility>
 
-#include "server/s3/object/conflict_backoff.h"
 #include "server/s3/s3_limits.h"
 
 namespace tierq::s3 {
@@ -17,26 +17,6 @@ constexpr std::int64_t kMaxReplacedSizeRatio = 4;
 bool is_referenced(const Manifest& manifest, const PartKey& part) {
   const auto entry = std::ranges::lower_bound(manifest, part.part_number, {}, &ManifestEntry::part_number);
   return entry != manifest.end() && entry->part_number == part.part_number && entry->attempt_id == part.attempt_id;
-}
-
-// Lowers the entry to `garbage.byte_count`, or removes it if `is_finished`. An entry of another phase may include any
-// of the keys, so it is reset, and the nodes offer it again. Every case changes the version, which fails the write of a
-// gateway that has listed the keys earlier.
-Task<Status> record_progress(TenantStore& store, const UploadGarbage& garbage, bool is_finished) {
-  ConflictBackoff backoff(store.get_runtime());
-  while (true) {
-    Result<StoredCollection> entry = co_await load_collection(store, garbage.upload_id);
-    if (!entry.ok() || !entry->exists()) co_return entry.status();
-    const bool is_same_phase = entry->state.phase == garbage.phase;
-    entry->garbage_bytes = is_same_phase ? std::min(entry->garbage_bytes, garbage.byte_count) : 0;
-    if (!is_same_phase) entry->state.phase = UploadPhase::kUnknown;
-    Status status =
-        co_await (is_same_phase && is_finished ? remove_collection(store, *entry)
-                                               : replace_collection(store, *entry, is_same_phase ? kStoreTimeout : 0s));
-    if (!absl::IsAlreadyExists(status)) co_return status;
-    status = co_await backoff.wait_for_retry();
-    if (!status.ok()) co_return status;
-  }
 }
 
 }  // namespace
@@ -58,8 +38,9 @@ Task<Status> visit_upload_keys(TenantStore& store, Bytes prefix, std::function<T
       upload.upload_id = part->upload_id;
       upload.object = metadata->object;
       upload.is_truncated = upload.parts.size() == kMaxKeysPerUpload;
-      if (!upload.is_truncated)
-        upload.parts.push_back({*part, static_cast<std::int64_t>(entry.record.get_object_layout().modeled_size)});
+      if (upload.is_truncated) continue;
+      upload.parts.push_back({*part, static_cast<std::int64_t>(entry.record.get_object_layout().modeled_size),
+                              std::hash<Bytes>()(entry.record.metadata)});
     }
     begin = std::move(page->next_key);
   }
@@ -79,20 +60,37 @@ Task<Result<UploadKeys>> list_upload_keys(TenantStore& store, UniqueId upload_id
   co_return upload;
 }
 
-std::int64_t sum_largest_attempts(const UploadKeys& upload) {
-  std::map<std::uint16_t, std::int64_t> max_sizes;
-  for (const auto& [key, byte_count] : upload.parts)
-    max_sizes[key.part_number] = std::max(max_sizes[key.part_number], byte_count);
+std::int64_t sum_current_attempts(const UploadKeys& upload, bool includes_unnamed_parts) {
   std::int64_t sum = 0;
-  for (const auto& [part_number, size] : max_sizes) sum += size;
+  for (auto begin = upload.parts.begin(); begin != upload.parts.end();) {
+    const auto is_other_part = [&](const ListedPartKey& part) {
+      return part.key.part_number != begin->key.part_number;
+    };
+    const auto end = std::find_if(begin, upload.parts.end(), is_other_part);
+    const std::ranges::subrange keys(std::exchange(begin, end), end);
+    const auto is_named = [&](const ListedPartKey& part) {
+      return keys.back().key.attempt_id == kPartPointerId && part.key.attempt_id != kPartPointerId &&
+             part.metadata_hash == keys.back().metadata_hash;
+    };
+    if (const auto current = std::ranges::find_if(keys, is_named); current != end) {
+      sum += current->byte_count;
+    } else if (includes_unnamed_parts) {
+      sum += std::ranges::max(keys, {}, &ListedPartKey::byte_count).byte_count;
+    }
+  }
   return sum;
 }
 
-// The largest attempt of each part counts, so the result holds whichever attempts a completion uses.
+std::int64_t sum_part_bytes(const std::vector<ListedPartKey>& parts) {
+  std::int64_t sum = 0;
+  for (const ListedPartKey& part : parts) sum += part.byte_count;
+  return sum;
+}
+
+// A completion may still use a replaced attempt. The UploadPart that has replaced it then has the upload counted again.
 UploadGarbage find_replaced_attempts(const UploadKeys& upload) {
-  std::int64_t total_bytes = 0;
-  for (const ListedPartKey& part : upload.parts) total_bytes += part.byte_count;
-  const std::int64_t counted_bytes = sum_largest_attempts(upload);
+  const std::int64_t total_bytes = sum_part_bytes(upload.parts);
+  const std::int64_t counted_bytes = sum_current_attempts(upload, /*includes_unnamed_parts=*/true);
   return {upload.upload_id,
           UploadPhase::kOpen,
           {},
@@ -114,29 +112,8 @@ Task<Result<UploadGarbage>> find_unreferenced_keys(TenantStore& store, UploadKey
     if (!manifest.ok()) co_return manifest.status();
     std::erase_if(garbage.parts, [&](const ListedPartKey& part) { return is_referenced(*manifest, part.key); });
   }
-  for (const ListedPartKey& part : garbage.parts) garbage.byte_count += part.byte_count;
+  garbage.byte_count = sum_part_bytes(garbage.parts);
   co_return garbage;
-}
-
-Task<Status> delete_garbage(TenantStore& store, UploadGarbage garbage, CollectionState state,
-                            DirtyFlagKeys& flag_keys) {
-  if (garbage.byte_count > 0 && flag_keys.empty()) {
-    const Status status =
-        co_await store_pending_flag(store, garbage.upload_id, std::move(state), make_collection_key(garbage.upload_id),
-                                    flag_keys, garbage.parts.size());
-    if (!status.ok()) co_return status;
-  }
-  // As a precondition, it follows the delete's wait for admission, during which the part must not count again.
-  const DeletePrecondition lower_entry = [&](bool /*has_begun_commit*/) {
-    return record_progress(store, garbage, /*is_finished=*/false);
-  };
-  for (const auto& [key, byte_count] : garbage.parts) {
-    garbage.byte_count -= byte_count;
-    const Status status = co_await store.delete_object(make_part_key(key), std::nullopt, nullptr, {},
-                                                       byte_count > 0 ? &lower_entry : nullptr);
-    if (!status.ok()) co_return status;
-  }
-  co_return co_await record_progress(store, garbage, /*is_finished=*/true);
 }
 
 }  // namespace tierq::s3

@@ -3,14 +3,15 @@
 #include <functional>
 #include <vector>
 
-#include "server/s3/multipart/stored_dirty_flag.h"
+#include "server/s3/multipart/stored_collection.h"
 
-// Finds and deletes the keys of an upload that no object refers to.
+// Finds the keys of an upload that no object refers to.
 namespace tierq::s3 {
 
 struct ListedPartKey {
   PartKey key;
-  std::int64_t byte_count = 0;  // That it counts against the quota.
+  std::int64_t byte_count = 0;    // That it counts against the quota.
+  std::size_t metadata_hash = 0;  // A pointer has that of the attempt that it names.
 };
 
 // The stored keys of one upload, markers first.
@@ -40,18 +41,17 @@ Task<Status> visit_upload_keys(TenantStore& store, Bytes prefix, std::function<T
 // The keys of one upload. It leaves out the unavailable groups, and then sets `is_partial`.
 Task<Result<UploadKeys>> list_upload_keys(TenantStore& store, UniqueId upload_id, bool& is_partial);
 
-// The size of the largest attempt of each part.
-std::int64_t sum_largest_attempts(const UploadKeys& upload);
+// The size of the attempts that the listed pointers name. If `includes_unnamed_parts`, each other part adds its largest
+// attempt, whose pointer may be about to be written.
+std::int64_t sum_current_attempts(const UploadKeys& upload, bool includes_unnamed_parts);
+
+// The size of all listed keys.
+std::int64_t sum_part_bytes(const std::vector<ListedPartKey>& parts);
 
 // For an open upload. The result has only a byte count.
 UploadGarbage find_replaced_attempts(const UploadKeys& upload);
 
 // Requires that the upload has been seen closed. It reads the object, and compares `upload` with its manifest.
 Task<Result<UploadGarbage>> find_unreferenced_keys(TenantStore& store, UploadKeys upload);
-
-// Takes each key's bytes out of the upload's collection entry before it deletes the key, so that they are never
-// subtracted twice. Requires that the upload was seen closed before its keys were listed. Unless `flag_keys` has a
-// dirty flag, it first adds one with `state`, because a key counts again until its deletion.
-Task<Status> delete_garbage(TenantStore& store, UploadGarbage garbage, CollectionState state, DirtyFlagKeys& flag_keys);
 
 }  // namespace tierq::s3

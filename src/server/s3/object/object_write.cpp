@@ -83,8 +83,8 @@ Task<Status> ObjectWrite::check_same_bucket(bool has_begun_commit) {
 }
 
 Task<Status> ObjectWrite::prepare_late_commit(std::optional<AffectedUpload>& replaced_upload) {
-  const Status status = co_await PartCollector::announce_current_upload(operation_.store, operation_.get_name(),
-                                                                        kReplacedPartsDelay, replaced_upload);
+  const Status status = co_await operation_.collector.announce_current_upload(operation_.store, operation_.get_name(),
+                                                                              kReplacedPartsDelay, replaced_upload);
   if (!status.ok()) co_return status;
   co_return co_await check_same_bucket(/*has_begun_commit=*/true);
 }
@@ -93,7 +93,8 @@ Task<Status> ObjectWrite::try_commit(ObjectWriter& writer, const ObjectMetadata&
   TenantStore& store = operation_.store;
   if (Status status = co_await store.prepare_commit(writer); !status.ok()) co_return status;
   std::optional<AffectedUpload> replaced_upload =
-      find_manifest_upload(operation_.get_name(), writer.get_previous_record(), kReplacedPartsDelay);
+      find_manifest_upload(operation_.get_name(), writer.get_previous_record());
+  const auto scheduling = operation_.collector.defer_scheduling(operation_.identity.tenant, replaced_upload);
   if (replaced_upload) {
     if (Status status = co_await PartCollector::announce_upload(store, *replaced_upload, key_); !status.ok())
       co_return status;
@@ -105,7 +106,6 @@ Task<Status> ObjectWrite::try_commit(ObjectWriter& writer, const ObjectMetadata&
   const Status status = co_await store.commit_object(writer, encode_stored(metadata));
   operation_.collector.schedule_sweep(
       operation_.identity.tenant);  // The write may have replaced a concurrent manifest.
-  if (replaced_upload) operation_.collector.schedule_upload(operation_.identity.tenant, *replaced_upload);
   if (!status.ok()) co_return status;
 
   const TenantStore::UncancellableScope scope(store);

@@ -69,8 +69,8 @@ Task<Status> prepare_delete(Operation& operation, const ObjectName& name, const 
   if (!has_begun_commit) {
     upload = find_manifest_upload(name, found, kDeletedPartsDelay);
     if (upload) can_collect = co_await PartCollector::announce_delete(operation.store, *upload);
-  } else if (Status status =
-                 co_await PartCollector::announce_current_upload(operation.store, name, kDeletedPartsDelay, upload);
+  } else if (Status status = co_await operation.collector.announce_current_upload(operation.store, name,
+                                                                                  kDeletedPartsDelay, upload);
              !status.ok()) {
     co_return status;
   }
@@ -106,6 +106,7 @@ Task<Status> delete_key(Operation& operation, ObjectName name, const DeleteCondi
   if (!conditions.is_empty()) co_return co_await delete_matching_key(operation, name, conditions, bucket_creation_time);
   Record deleted;
   std::optional<AffectedUpload> upload;
+  const auto scheduling = operation.collector.defer_scheduling(operation.identity.tenant, upload);
   bool allows_credit = true;
   const DeletePrecondition precondition = [&](bool has_begun_commit) {
     return prepare_delete(operation, name, deleted, upload, bucket_creation_time, allows_credit, has_begun_commit);
@@ -119,7 +120,6 @@ Task<Status> delete_key(Operation& operation, ObjectName name, const DeleteCondi
     status = co_await operation.store.delete_object(make_object_key(name), std::nullopt, &deleted, {}, &precondition);
   }
   operation.collector.schedule_sweep(operation.identity.tenant);
-  if (upload) operation.collector.schedule_upload(operation.identity.tenant, std::move(*upload));
   co_return status;
 }
 

@@ -70,9 +70,12 @@ void set_replaced_date(ObjectMetadata& metadata, const ObjectMetadata& replaced,
 Bytes make_deleted_object_metadata(const Record& deleted) {
   const Result<ObjectMetadata> metadata = decode_stored<ObjectMetadata>(remove_credit(deleted.metadata));
   if (!metadata.ok()) return {};
-  return encode_stored(
-      ObjectMetadata{.modification_time = std::max<Duration>(metadata->modification_time,
-                                                             get_latest_second(*metadata).time_since_epoch())});
+  const Duration date =
+      std::max<Duration>(metadata->modification_time, get_latest_second(*metadata).time_since_epoch());
+  // The collector tells a deleted multipart object from a replaced one by its upload id.
+  return encode_stored(ObjectMetadata{.modification_time = date,
+                                      .part_count = metadata->part_count,
+                                      .upload_id = metadata->part_count > 0 ? metadata->upload_id : UniqueId()});
 }
 
 // As in Amazon S3, the date is that of the start: a client takes a file that has changed since for newer.

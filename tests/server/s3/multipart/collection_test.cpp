@@ -86,6 +86,85 @@ TEST_F(CollectionTest, PartsOfAReplacedObjectStopCountingAtOnceAfterAnEarlierSte
   EXPECT_EQ(sum_part_bytes(), 0);
 }
 
+TEST_F(CollectionTest, APartThatASmallerOneReplacesStopsCounting) {
+  run_call({"PUT", get_part_target(upload, 1), Bytes(kPartSize / 2, 'x')});
+  simulator.run_for(1s);
+  EXPECT_EQ(sum_part_bytes(), kPartSize / 2);
+}
+
+TEST_F(CollectionTest, ConcurrentFirstAttemptsOfAPartCountOnce) {
+  for (const std::size_t gateway : {0, 1})
+    start_call({"PUT", get_part_target(upload, 2), Bytes(kPartSize, 'x')}, gateway);
+  simulator.run_for(1s);
+  EXPECT_EQ(sum_part_bytes(), 2 * kPartSize);
+}
+
+TEST(CollectionCrashTest, ARepeatedPartCountsOnceWheneverItsFirstAttemptEnds) {
+  for (const bool is_crash : {false, true}) {
+    for (int step_index = 0;; ++step_index) {
+      CollectionFixture fixture;
+      const Call call{"PUT", ServiceFixture::get_part_target(fixture.upload, 2), Bytes(kPartSize, 'x')};
+      if (!fixture.start_stalled_call(call, step_index)) break;
+      is_crash ? fixture.crash_stalled_gateway() : fixture.close_stalled_connection();
+      fixture.simulator.run_for(2 * RaceFixture::kStallDuration);
+      fixture.run_call(call);
+      fixture.simulator.run_for(1s);
+      EXPECT_EQ(fixture.sum_part_bytes(), 2 * kPartSize) << "is_crash " << is_crash << ", step " << step_index;
+    }
+  }
+}
+
+// The plain write has read the key before the completion, and commits this long after it.
+class UnseenManifestTest : public CollectionTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Milliseconds, UnseenManifestTest, testing::Values(100, 1500, 40'000));
+
+TEST_P(UnseenManifestTest, PartsStopCountingAfterAPlainWriteThatNeverSawTheManifest) {
+  TenantStore plain_store(runtime, store, 1);
+  const auto writer = simulator.run_task(plain_store.write_bytes("obucket/key", {}, std::nullopt)).value();
+  ASSERT_EQ(get_outcome(completion), "200");
+  const Duration delay = std::chrono::milliseconds(GetParam());
+  simulator.run_for(delay);
+  ASSERT_TRUE(simulator.run_task(plain_store.commit_object(*writer, encode_stored(ObjectMetadata()))).ok());
+  simulator.run_for(delay + 1s);
+  EXPECT_EQ(sum_part_bytes(), 0);
+}
+
+TEST_F(CollectionTest, DeletedPartsStopCountingBesideSlowErasures) {
+  ASSERT_EQ(get_outcome(completion), "200");
+  for (int index = 0; index < 20; ++index) {
+    const std::string other_upload = simulator.run_task(create_upload("/bucket/other"));
+    run_call({"PUT", get_part_target(other_upload, 1), "x"});
+    run_call({"DELETE", other_upload});
+  }
+  store.get_delay = [](Step step, const Bytes& key) -> Duration {
+    return (step == Step::kHead || step == Step::kDelete) && key.starts_with('p') ? 20s : 1ms;
+  };
+  simulator.run_for(kDeletedPartsDelay + 5s);
+  ASSERT_EQ(get_outcome({"DELETE", "/bucket/key"}), "204");
+  simulator.run_for(1s);
+  EXPECT_EQ(sum_part_bytes(), 0);
+}
+
+// The parameter tells whether the object that has replaced the manifest is deleted too.
+class LostDeleteTest : public CollectionTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Keys, LostDeleteTest, testing::Bool());
+
+TEST_P(LostDeleteTest, PartsOfAReplacedObjectStayForItsDownloads) {
+  ASSERT_EQ(get_outcome(completion), "200");
+  const Record manifest = store.get_record(1, "obucket/key");
+  ASSERT_EQ(get_outcome({"PUT", "/bucket/key", "new"}), "200");
+  if (GetParam()) ASSERT_EQ(get_outcome({"DELETE", "/bucket/key"}), "204");
+  BucketCache buckets;
+  PartCollector collector(runtime, store, buckets, {});
+  TenantStore tenant_store(runtime, store, 1);
+  ASSERT_TRUE(absl::IsAlreadyExists(
+      simulator.run_task(collector.delete_object_version(tenant_store, {"bucket", "key"}, manifest))));
+  simulator.run_for(kReplacedPartsDelay - 2s);
+  EXPECT_EQ(count_keys("p"), 2);
+  simulator.run_for(30s);
+  expect_all_collected();
+}
+
 TEST_F(CollectionTest, RepeatingAPartOfAnOpenUploadDoesNotEvadeTheQuota) {
   for (int attempt = 1; attempt < 20; ++attempt) upload_part(1);
   simulator.run_for(2h);
@@ -184,7 +263,8 @@ TEST_F(CollectionTest, NoPartIsDeletedWhileAnUnavailableEntrySubtractsIt) {
   EXPECT_EQ(sum_part_bytes(), 0);
 }
 
-// The parameter has the first letter of the unavailable key, and whether the request is an abort.
+// The parameter has the first letter of the unavailable key, and whether the request is an abort. A pending flag is in
+// the group of the request's own write.
 class CollectionOutageTest : public CollectionTest, public testing::WithParamInterface<std::pair<char, bool>> {};
 INSTANTIATE_TEST_SUITE_P(Keys, CollectionOutageTest,
                          testing::Values(std::pair('g', true), std::pair('g', false), std::pair('u', false)));
@@ -193,7 +273,8 @@ TEST_P(CollectionOutageTest, PartsStopCountingAtOnceAndAreNeverSubtractedTwice) 
   const auto [prefix, is_abort] = GetParam();
   if (!is_abort) ASSERT_EQ(get_outcome(completion), "200");
   const auto no_fault = std::exchange(store.get_fault, [prefix](Step /*step*/, const Bytes& key) {
-    return key.starts_with(prefix) ? absl::UnavailableError("a group has no quorum") : absl::OkStatus();
+    return key.starts_with(prefix) && !key.starts_with("g?") ? absl::UnavailableError("a group has no quorum")
+                                                             : absl::OkStatus();
   });
   store.on_change = [&](const Bytes& /*key*/) {
     EXPECT_GE(sum_part_bytes(), 0);
@@ -226,11 +307,9 @@ TEST_P(CompletionOutageTest, AnObjectCountsOnce) {
   EXPECT_EQ(sum_part_bytes(), kPartSize);
 }
 
-// The tenant has a quota. Each test changes the garbage of the upload.
+// Each test changes the garbage of the upload.
 class DirtyFlagTest : public CollectionTest {
  protected:
-  DirtyFlagTest() { store.has_quotas = true; }
-
   // Requires one flag in the group of the first key that starts with `prefix` and changes during `call`.
   void expect_flag_before_write(const Call& call, std::string_view prefix) {
     int write_count = 0;
@@ -258,6 +337,7 @@ TEST_F(DirtyFlagTest, EachWriteThatMakesGarbageFollowsAFlagInItsGroup) {
   expect_flag_before_write({"PUT", "/bucket/key"}, "o");
   upload = simulator.run_task(create_upload("/bucket/key"));
   ASSERT_EQ(get_outcome({"POST", upload, make_completion_body({{1, upload_part(1)}})}), "200");
+  simulator.run_for(1s);
   expect_flag_before_write({"DELETE", "/bucket/key"}, "o");
   upload = simulator.run_task(create_upload("/bucket/key"));
   expect_flag_before_write({"DELETE", upload}, "u");
@@ -288,19 +368,61 @@ TEST_F(DirtyFlagTest, AnUnfinalizedClusterHasNoFlags) {
   EXPECT_EQ(count_keys("g"), 0);
 }
 
-TEST_F(DirtyFlagTest, FlagsOfAnAbortAndOfItsDeletionStayUntilALedgerHasAllGroups) {
-  store.has_frozen_groups = true;
+TEST_F(DirtyFlagTest, PartsCountAgainOnlyBesideAStalledFlagAndNeverTooLittle) {
+  for (int part_number = 2; part_number <= 20; ++part_number) upload_part(part_number);
   ASSERT_EQ(get_outcome({"DELETE", upload}), "204");
-  simulator.run_for(5 * kDeletedPartsDelay);
-  EXPECT_EQ(count_keys("p"), 0);
-  EXPECT_EQ(count_keys("g?"), 2);
-  store.has_frozen_groups = false;
-  simulator.run_for(kDeletedPartsDelay);
+  simulator.run_for(2s);
+  EXPECT_EQ(count_keys("g?") + count_keys("g!"), 0);
+  store.on_change = [this](const Bytes& /*key*/) {
+    EXPECT_GE(sum_part_bytes(), 0);
+    EXPECT_TRUE(sum_part_bytes() == 0 || count_keys("g!") > 0);
+    return absl::OkStatus();
+  };
+  simulator.run_for(kDeletedPartsDelay + 2s);
   expect_all_collected();
+}
+
+TEST_F(DirtyFlagTest, AnErasureWaitsForACertainLedgerButNotForever) {
+  ASSERT_EQ(get_outcome({"DELETE", upload}), "204");
+  store.has_uncertain_usage = true;
+  simulator.run_for(kDeletedPartsDelay + 3s);
+  EXPECT_EQ(count_keys("p"), 2);
+  EXPECT_EQ(count_keys("g!"), 0);
+  simulator.run_for(3s);
+  expect_all_collected();
+}
+
+TEST_F(DirtyFlagTest, TheExpiryOfAnUploadFollowsAFlag) {
+  simulator.run_for(kUploadLifetime - 1h);
+  store.on_change = [this](const Bytes& /*key*/) {
+    EXPECT_TRUE(count_keys("u") > 0 || sum_part_bytes() == 0 || count_keys("g?") + count_keys("g!") > 0);
+    return absl::OkStatus();
+  };
+  simulator.run_for(6h);
+  expect_all_collected();
+}
+
+// A first attempt has a conflict with another completion, and the gateway stops at the commit of the second one.
+TEST_F(DirtyFlagTest, ARepeatedAttemptOfACompletionFlagsTheUploadThatItReplaces) {
+  const std::string other_upload = simulator.run_task(create_upload("/bucket/key"));
+  const std::string etag = run_call({"PUT", get_part_target(other_upload, 1), Bytes(kPartSize, 'y')}).fields["etag"];
+  store.get_delay = [is_first = true](Step step, const Bytes& key) mutable -> Duration {
+    return step == Step::kCommit && key.starts_with('o') && std::exchange(is_first, false) ? 2min : 1ms;
+  };
+  start_call(completion, 0);
+  simulator.run_for(1s);
+  ASSERT_EQ(run_call({"POST", other_upload, make_completion_body({{1, etag}})}, 1).status, 200);
+  simulator.run_for(110s);
+  ASSERT_TRUE(simulator.run_until([this] { return !outcomes[0].empty(); }, 1min));
+  ASSERT_EQ(run_call({"GET", "/bucket/key"}, 1).body, Bytes(kPartSize, 'x'));
+  restart_gateway(0);
+  simulator.run_for(80s);
+  EXPECT_EQ(sum_part_bytes(), kPartSize);
 }
 
 TEST_F(DirtyFlagTest, AnotherGatewayCollectsAReplacedObjectWhoseEntryWasUnavailable) {
   ASSERT_EQ(get_outcome(completion), "200");
+  simulator.run_for(1s);
   const Bytes entry_key = "g" + upload.substr(upload.find('=') + 1);
   const auto no_fault = std::exchange(store.get_fault, [&](Step /*step*/, const Bytes& key) {
     return key == entry_key ? absl::UnavailableError("a group has no quorum") : absl::OkStatus();
@@ -322,29 +444,26 @@ using KnownIssueCollection = CollectionTest;
 TEST_F(KnownIssueCollection, PartsOfAReplacedObjectStopCountingWhileTheGroupOfTheirEntryIsUnavailable) {
   ASSERT_EQ(get_outcome(completion), "200");
   store.get_fault = [](Step /*step*/, const Bytes& key) {
-    return key.starts_with('g') ? absl::UnavailableError("a group has no quorum") : absl::OkStatus();
+    return key.starts_with('g') && !key.starts_with("g?") ? absl::UnavailableError("a group has no quorum")
+                                                          : absl::OkStatus();
   };
   ASSERT_EQ(get_outcome({"PUT", "/bucket/key"}), "200");
   simulator.run_for(3 * kDeletedPartsDelay);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sum_part_bytes(), 0), "sum_part_bytes");
 }
 
-using KnownIssueUnflaggedParts = CollectionTest;
-
-// As `AnotherGatewayCollectsAReplacedObjectWhoseEntryWasUnavailable`, but the tenant gets its quota only later.
-TEST_F(KnownIssueUnflaggedParts, StopCountingOrGetAFlagOnceTheTenantHasAQuota) {
+TEST_F(CollectionTest, PartsStopCountingAfterAnOutageInWhichTheirGatewayStopped) {
   ASSERT_EQ(get_outcome(completion), "200");
+  simulator.run_for(1s);
   const Bytes entry_key = "g" + upload.substr(upload.find('=') + 1);
   const auto no_fault = std::exchange(store.get_fault, [&](Step /*step*/, const Bytes& key) {
     return key == entry_key ? absl::UnavailableError("a group has no quorum") : absl::OkStatus();
   });
   ASSERT_EQ(get_outcome({"PUT", "/bucket/key"}), "200");
   restart_gateway(0);
-  store.has_quotas = true;
   store.get_fault = no_fault;
   simulator.run_for(5min);
-  const std::int64_t unflagged_bytes = count_keys("g?") + count_keys("g!") > 0 ? 0 : sum_part_bytes();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(unflagged_bytes, 0), "unflagged_bytes");
+  EXPECT_EQ(sum_part_bytes(), 0);
 }
 
 TEST_F(CollectionTest, AnUnfinalizedClusterCollectsWithoutEntries) {
@@ -391,13 +510,16 @@ TEST(CollectionCrashTest, NoPartIsSubtractedTwiceWheneverItsCollectorStops) {
     fixture.run_call({"DELETE", fixture.upload});
     fixture.simulator.run_for(1s);
     fixture.store.on_change = [&](const Bytes& /*key*/) {
-      EXPECT_THAT(fixture.sum_part_bytes(), testing::AnyOf(0, kPartSize));
+      EXPECT_GE(fixture.sum_part_bytes(), 0);
+      EXPECT_TRUE(fixture.sum_part_bytes() == 0 || fixture.count_keys("g!") > 0);
       return absl::OkStatus();
     };
-    ASSERT_TRUE(fixture.simulator.run_until([&] { return fixture.count_keys("p") < 6; }, kDeletedPartsDelay));
+    ASSERT_TRUE(fixture.simulator.run_until([&] { return fixture.count_keys("g!") > 0; }, kDeletedPartsDelay));
     fixture.simulator.run_for(stop_time);
     fixture.restart_gateway(0);
-    fixture.simulator.run_for(1min);
+    fixture.simulator.run_for(16s);
+    EXPECT_EQ(fixture.sum_part_bytes(), 0);
+    fixture.simulator.run_for(44s);
     fixture.expect_all_collected();
   }
 }
