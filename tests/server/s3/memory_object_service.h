@@ -39,6 +39,9 @@ class MemoryObjectService final : public ObjectService {
   [[nodiscard]] bool is_listing_available() const override { return has_all_quorums; }
   [[nodiscard]] bool has_format4() const override { return is_finalized; }
   [[nodiscard]] bool is_upgrade_finalized() const override { return is_finalized; }
+  [[nodiscard]] Epoch get_abandonment_epoch(TenantId /*tenant*/, std::string_view /*key*/) const override {
+    return abandonment_epoch;
+  }
   [[nodiscard]] bool is_usage_uncertain(TenantId /*tenant*/) const override { return has_uncertain_usage; }
   Task<std::vector<OverdueCollection>> take_overdue_collections() override;
 
@@ -53,6 +56,7 @@ class MemoryObjectService final : public ObjectService {
   Status queue_status;
   bool has_all_quorums = true;
   bool is_finalized = true;
+  Epoch abandonment_epoch = 0;  // Of every group.
   bool has_uncertain_usage = false;
   Duration part_restoration_duration{};  // Of all parts of one object.
   Duration write_timeout = 1h;  // An epoch lasts this long, and is then settled. Change it only in the first epoch.
