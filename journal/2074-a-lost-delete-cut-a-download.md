@@ -12,7 +12,7 @@ A lifecycle pass had listed a multipart object, which a PUT then replaced. The p
 A conditional delete announces 30 minutes, and schedules a minute after its success. Its gateway may stop in between, so the tombstone of a multipart object now has the upload's id, and the collector shortens the delay if it finds that.
 Any tombstone would not do: the replacing object may have been deleted too. Earlier releases read only the date of a tombstone.
 
-**Wrong first attempt.** Plain deletes announced 30 minutes too. Seeds 1, 6 and 12-15 of `--part parts` then kept parts: the gateway stopped after its delete, and a later write replaced the tombstone.
+**Wrong first attempt.** Plain deletes announced 30 minutes too. Seeds 1, 6 and 12-15 of `--part parts` then kept parts. By reading, the gateway stopped after its delete, and a later write replaced the tombstone.
 A plain delete has no conflict. One without a reply may count as applied before the overwrite, so it announces a minute as before.
 
 ## Test

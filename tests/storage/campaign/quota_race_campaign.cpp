@@ -128,8 +128,9 @@ class QuotaRaceRun : public MultipartRun {
         const int status = send_request({"PUT", "/bucket/empty"}, draw_gateway()).status;
         ++result_.write_check_count;
         if (status != expected_status) {
-          return add_violation(fmt::format("{}, a PUT got {} with {} live bytes and a quota of {}", situation, status,
-                                           live_bytes, quota));
+          add_violation(fmt::format("{}, a PUT got {} with {} live bytes and a quota of {}", situation, status,
+                                    live_bytes, quota));
+          return;
         }
         simulator_.run_for(kProbeInterval);
       }
