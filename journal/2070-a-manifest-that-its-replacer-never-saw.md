@@ -32,4 +32,5 @@ A cancelled request had a similar gap: its coroutine ended before it had schedul
 Eight lookups for each completion, over a minute, and a flag's write and removal. All are free of charge, and the write runs beside the completion's other steps.
 
 ## What remains
-The reads after the first are only in the gateway's memory. If a plain write takes over 0.5 s from its lookup to its commit, and the completion's gateway stops before its next read, a sweep still has to find the parts.
+The reads after the first are only in the gateway's memory. If a plain write takes over 0.5 s from its lookup to its commit, and the completion's gateway stops before its next read, a sweep still has to find the parts (`KnownIssueUnseenManifest.*`).
+Keeping the flag for the whole minute would close that, but a full tenant would then get 503 for a minute after each completion.

@@ -129,6 +129,20 @@ TEST_P(UnseenManifestTest, PartsStopCountingAfterAPlainWriteThatNeverSawTheManif
   EXPECT_EQ(sum_part_bytes(), 0);
 }
 
+// The completion's flag is gone after its first check, and the later checks are only in its gateway's memory.
+using KnownIssueUnseenManifest = CollectionTest;
+
+TEST_F(KnownIssueUnseenManifest, PartsStopCountingIfTheGatewayStopsBeforeASlowPlainWrite) {
+  TenantStore plain_store(runtime, store, 1);
+  const auto writer = simulator.run_task(plain_store.write_bytes("obucket/key", {}, std::nullopt)).value();
+  ASSERT_EQ(get_outcome(completion), "200");
+  simulator.run_for(1s);
+  restart_gateway(0);
+  ASSERT_TRUE(simulator.run_task(plain_store.commit_object(*writer, encode_stored(ObjectMetadata()))).ok());
+  simulator.run_for(2min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sum_part_bytes(), 0), "sum_part_bytes");
+}
+
 TEST_F(CollectionTest, DeletedPartsStopCountingBesideSlowErasures) {
   ASSERT_EQ(get_outcome(completion), "200");
   for (int index = 0; index < 20; ++index) {
