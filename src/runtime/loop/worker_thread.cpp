@@ -3,6 +3,7 @@
 #include <sys/eventfd.h>
 
 #include <boost/asio/post.hpp>
+#include <boost/system/system_error.hpp>
 
 #include "base/check.h"
 
@@ -15,7 +16,11 @@ FileDescriptor open_notifier() { return FileDescriptor(eventfd(0, EFD_CLOEXEC | 
 
 std::unique_ptr<WorkerThread> WorkerThread::try_create(EventLoop& loop) {
   FileDescriptor notifier = open_notifier();
-  return std::unique_ptr<WorkerThread>(notifier.is_open() ? new WorkerThread(loop, std::move(notifier)) : nullptr);
+  try {
+    return std::unique_ptr<WorkerThread>(notifier.is_open() ? new WorkerThread(loop, std::move(notifier)) : nullptr);
+  } catch (const boost::system::system_error&) {
+    return nullptr;
+  }
 }
 
 WorkerThread::WorkerThread(EventLoop& loop) : WorkerThread(loop, open_notifier()) {}

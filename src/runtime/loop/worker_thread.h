@@ -13,7 +13,8 @@ namespace tierq {
 // the other jobs and all completion callbacks.
 class WorkerThread final : private EventSource {
  public:
-  // For a thread that a process creates at its start. Aborts if the process has no free descriptor.
+  // For a thread that a process creates at its start. Aborts if the process has no free descriptor, or may start no
+  // further thread.
   explicit WorkerThread(EventLoop& loop);
 
   // Returns null in that case.

@@ -1,5 +1,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
+#include <pthread.h>
 #include <sys/resource.h>
 
 #include "runtime/loop/worker_pool.h"
@@ -23,6 +24,28 @@ TEST(DescriptorLimitTest, WorkerPoolRunsAJobOnceADescriptorIsFree) {
     ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &exhausted), 0);
     pool.submit_job([] {}, [&] { is_done = true; });
   }
+  for (const TimePoint deadline = runtime.now() + 60s; !is_done && runtime.now() < deadline;)
+    runtime.run_task(sleep_for(runtime, 1ms));
+  EXPECT_TRUE(is_done);
+}
+
+// RLIMIT_NPROC does not bind root, but a stack that cannot be mapped makes `pthread_create` fail in the same way.
+TEST(ThreadLimitTest, WorkerPoolRunsAJobOnceAThreadCanStart) {
+  RealRuntime runtime;
+  WorkerPool pool(runtime.get_event_loop(), 2, 1s);
+  pthread_attr_t attributes;
+  std::size_t stack_size = 0;
+  ASSERT_EQ(pthread_getattr_default_np(&attributes), 0);
+  pthread_attr_getstacksize(&attributes, &stack_size);
+  pthread_attr_setstacksize(&attributes, std::size_t{1} << 60U);
+  ASSERT_EQ(pthread_setattr_default_np(&attributes), 0);
+  bool is_done = false;
+  pool.submit_job([] {}, [&] { is_done = true; });
+  runtime.run_task(sleep_for(runtime, 30ms));
+  EXPECT_FALSE(is_done);
+  pthread_attr_setstacksize(&attributes, stack_size);
+  ASSERT_EQ(pthread_setattr_default_np(&attributes), 0);
+  pthread_attr_destroy(&attributes);
   for (const TimePoint deadline = runtime.now() + 60s; !is_done && runtime.now() < deadline;)
     runtime.run_task(sleep_for(runtime, 1ms));
   EXPECT_TRUE(is_done);
