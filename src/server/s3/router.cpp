@@ -130,7 +130,7 @@ bool is_supported_field(const http::Field& field, const Route& route) {
   }
   if (name == "if-match-size" || name == "if-match-last-modified-time") return route.handler == delete_object;
   if (name == "if-match-initiated-time") return route.handler == abort_multipart_upload;
-  if (name == "tagging") return true;
+  if (name == "tagging" || name == "tagging-count") return true;  // s3cmd repeats the latter from a HEAD in its copy.
   if (name == "acl" && field.value == "public-read") {
     return route.handler == create_bucket || route.handler == put_bucket_acl || route.handler == put_object ||
            route.handler == copy_object || route.handler == create_multipart_upload;

@@ -52,12 +52,20 @@ Status check_expected_owner(const Request& request, std::string_view tenant_name
   return absl::OkStatus();
 }
 
-// Objects have no ACLs, so public-read is accepted only where the bucket provides it.
-Task<Status> check_public_object_acl(Operation& operation) {
+// Objects have no ACLs, so a request's ACL is accepted only where the bucket provides it.
+Task<Status> check_object_acl(Operation& operation, bool is_public) {
+  // Clients such as rclone send "private" with every upload, and most tenants can have no public bucket.
+  if (!is_public &&
+      describe_error(operation.access.make_anonymous_identity(operation.identity.tenant_name).status()).code ==
+          kAccessDenied.code)
+    co_return absl::OkStatus();
   const auto access = co_await operation.access.find_access(operation.identity.tenant, operation.get_name().bucket,
-                                                            /*is_signed=*/true, operation.store.make_deadline());
-  if (!access.ok() || (*access)->is_public) co_return access.status();
-  co_return make_error(kNotImplemented, "objects have no ACLs, so public-read is accepted only in a public bucket");
+                                                            /*is_trusted=*/true, operation.store.make_deadline());
+  if (!access.ok() || (*access)->is_public == is_public) co_return access.status();
+  co_return make_error(kNotImplemented, is_public
+                                            ? "objects have no ACLs, so public-read is accepted only in a public bucket"
+                                            : "objects have no ACLs, so anyone can read this one in its public bucket. "
+                                              "Use a private bucket, or the ACL public-read");
 }
 
 // Clients split a large object into ranges or parts.
@@ -83,6 +91,11 @@ Task<> Service::handle_exchange(http::Exchange& exchange) {
   const Status status = co_await run_operation(exchange, heartbeat, wait, request_id);
   if (status.ok()) co_return objects_.record_outcome(RequestOutcome::kOk);
   if (absl::IsCancelled(status) && !check_client_connected(exchange.get_cancellation()).ok()) co_return;
+  if (heartbeat.has_started_body()) {
+    // The connection closes, which is the only way left to tell the client.
+    runtime_.get_logger().warn("S3 request {} failed inside its body: {}", request_id, status.ToString());
+    co_return objects_.record_outcome(RequestOutcome::kServerError);
+  }
   Response response = make_error_response(status, request_id);
   objects_.record_outcome(classify_error(status, response.head.status));
   if (response.head.status == 500)
@@ -165,8 +178,9 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
   operation.store.set_cancellation(exchange.get_cancellation());
   if (is_part_of_transfer(*request)) operation.store.set_transfer_part();
   if (request->get_head().method == "GET") operation.store.start_read_timeout();
-  if (!request->get_name().key.empty() && request->find_field("x-amz-acl") == kPublicReadAcl) {
-    if (Status status = co_await check_public_object_acl(operation); !status.ok()) co_return status;
+  if (const auto acl = request->find_field("x-amz-acl");
+      !request->get_name().key.empty() && (acl == kPublicReadAcl || acl == "private")) {
+    if (Status status = co_await check_object_acl(operation, acl == kPublicReadAcl); !status.ok()) co_return status;
   }
   Result<Response> response =
       co_await (is_anonymous ? run_anonymous_operation(operation, *handler) : (*handler)(operation));
@@ -179,15 +193,17 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
 
 Task<Status> Service::prepare_browser_request(Request& request, const Identity& identity, FormUpload* form,
                                               http::ResponseHead& common_head, TimePoint deadline) {
+  Status status = form != nullptr ? form->check_policy(runtime_.get_wall_time()) : absl::OkStatus();
   if (request.find_field("origin")) {
-    const auto access = co_await access_.find_access(identity.tenant, request.get_name().bucket,
-                                                     form != nullptr || is_signed(request), deadline);
+    const std::string& bucket = request.get_name().bucket;
+    const bool is_trusted = (form != nullptr ? status.ok() : is_signed(request)) &&
+                            (identity.scope.bucket.empty() || identity.scope.bucket == bucket);
+    const auto access = co_await access_.find_access(identity.tenant, bucket, is_trusted, deadline);
     if (!access.ok()) co_return access.status();
     add_cors_fields(common_head, (*access)->cors_rules, request);
   }
   if (form == nullptr) co_return absl::OkStatus();
-  const Status status =
-      co_await form->open_file(objects_.get_resources().buffers, identity.tenant, runtime_.get_wall_time());
+  if (status.ok()) status = co_await form->open_file(objects_.get_resources().buffers, identity.tenant);
   Result<Request> put_request = status.ok() ? Request::parse(form->get_request()) : status;
   if (!put_request.ok()) co_return put_request.status();
   request = std::move(*put_request);
@@ -211,15 +227,12 @@ Task<Status> Service::send_response(http::Exchange& exchange, ResponseHeartbeat&
     response.head.add_field("x-tierq-wait-cause", wait.get_main_cause());
   }
   const std::uint64_t content_length = response.content_length.value_or(data->size());
+  heartbeat.record_body_start();
   Status sent = co_await exchange.send_head(std::move(response.head), content_length, *data);
 
   while (sent.ok() && response.stream) {
     data = co_await response.stream->read_some();
-    if (!data.ok()) {
-      // The connection closes, which is the only way left to tell the client.
-      runtime_.get_logger().warn("S3 request {} failed inside its body: {}", request_id, data.status().ToString());
-    }
-    if (data.value_or("").empty()) break;
+    if (data.value_or("").empty()) co_return data.status();
     sent = co_await exchange.send_body(*data);
   }
   co_return absl::OkStatus();

@@ -40,7 +40,7 @@ class Service final : public http::Handler {
   [[nodiscard]] std::string_view get_eviction_response() const override;
 
  private:
-  // Returns an error only if nothing but the heartbeat has been sent.
+  // After an error, nothing but the heartbeat has been sent, unless it `has_started_body`.
   Task<Status> run_operation(http::Exchange& exchange, ResponseHeartbeat& heartbeat, RequestWait& wait,
                              std::string_view request_id);
 

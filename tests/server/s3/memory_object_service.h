@@ -34,6 +34,7 @@ class MemoryObjectService final : public ObjectService {
   Task<Result<ListPage>> list_objects(RequestContext context, ListRange range, std::uint32_t max_count) override;
 
   Status check_queue_space(TenantId /*tenant*/, ClassIndex /*traffic_class*/) override { return queue_status; }
+  void record_outcome(RequestOutcome outcome) override { last_outcome = outcome; }
   ResourceScheduler& get_resources() override { return resources_; }
   [[nodiscard]] WriteEpochs get_write_epochs() const override;
   [[nodiscard]] bool is_listing_available() const override { return has_all_quorums; }
@@ -57,6 +58,7 @@ class MemoryObjectService final : public ObjectService {
   }
 
   Status queue_status;
+  std::optional<RequestOutcome> last_outcome;
   bool has_all_quorums = true;
   bool is_finalized = true;
   Epoch abandonment_epoch = 0;  // Of every group.

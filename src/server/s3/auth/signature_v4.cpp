@@ -57,7 +57,11 @@ void append_canonical_query(std::string& output, const Request& request) {
 // Appends the values of all fields called `name`, with each run of whitespace as one space. A presigner may list a
 // field that it has moved to the query, which is signed too.
 void append_canonical_values(std::string& output, const Request& request, std::string_view name) {
-  for (std::string_view rest = request.get_joined_field(name); !rest.empty();) {
+  // rclone sends Content-Length twice in a presigned upload, and signs it once. It is no list, and its values are
+  // equal.
+  for (std::string_view rest = name == "content-length" ? request.find_field(name).value_or("")
+                                                        : request.get_joined_field(name);
+       !rest.empty();) {
     const std::string_view word = rest.substr(0, std::min(rest.find(' '), rest.find('\t')));
     rest = http::trim_whitespace(rest.substr(word.size()));
     output.append(word).append(rest.empty() ? "" : " ");

@@ -7,8 +7,8 @@ namespace tierq::s3 {
 namespace {
 
 // Of one tenant's buckets, within one lease.
-constexpr std::ptrdiff_t kMaxUnknownLookupCount = 16;
-constexpr std::ptrdiff_t kMaxExpectedLookupCount = 64;
+constexpr std::size_t kMaxUnknownLookupCount = 16;
+constexpr std::size_t kMaxExpectedLookupCount = 64;
 
 // For this long after a lookup, a public bucket or one with CORS rules counts as expected.
 constexpr Duration kRetentionDuration = 1min;
@@ -38,8 +38,8 @@ Result<Identity> AccessCache::make_anonymous_identity(std::string_view tenant_na
 }
 
 Task<Result<std::shared_ptr<const BucketAccess>>> AccessCache::find_access(TenantId tenant, std::string bucket,
-                                                                           bool is_signed, TimePoint deadline) {
-  return join_lookup(tenant, std::move(bucket), is_signed ? LookupKind::kExpected : LookupKind::kUnknown, deadline);
+                                                                           bool is_trusted, TimePoint deadline) {
+  return join_lookup(tenant, std::move(bucket), is_trusted ? LookupKind::kExpected : LookupKind::kUnknown, deadline);
 }
 
 // A lookup's lease may outlast its bucket, and the next bucket of that name is private.
@@ -58,37 +58,42 @@ bool AccessCache::has_valid_lease(const Lookup& lookup) const {
          !runtime_.may_have_stalled_since(lookup.start_time);
 }
 
-bool AccessCache::has_recently_allowed_access(const Lookup& lookup) const {
-  if (!lookup.result || !lookup.result->ok() || runtime_.now() >= lookup.start_time + kRetentionDuration) return false;
-  return (*lookup.result)->is_public || !(*lookup.result)->cors_rules.empty();
-}
-
-Status AccessCache::start_lookup(TenantId tenant, const std::string& bucket, LookupKind kind) {
-  auto& lookups = lookups_[tenant];
-  std::erase_if(lookups, [this](const auto& entry) {
-    return !has_valid_lease(*entry.second) && !has_recently_allowed_access(*entry.second);
-  });
-  if (kind == LookupKind::kUnknown && lookups.contains(bucket)) kind = LookupKind::kExpected;
-  const auto lookup_count = std::ranges::count_if(
-      lookups, [&](const auto& entry) { return entry.second->kind == kind && has_valid_lease(*entry.second); });
+Status AccessCache::start_lookup(const BucketId& id, LookupKind kind) {
+  if (const auto entry = expected_buckets_.find(id);
+      kind == LookupKind::kUnknown && entry != expected_buckets_.end() && runtime_.now() < entry->second)
+    kind = LookupKind::kExpected;
+  std::size_t& lookup_count = lookup_counts_[{id.first, kind}];
   if (kind != LookupKind::kAdmitted &&
       lookup_count >= (kind == LookupKind::kUnknown ? kMaxUnknownLookupCount : kMaxExpectedLookupCount)) {
     return make_busy_status("unsigned or cross-origin requests name too many buckets of the tenant",
                             kBucketLeaseDuration);
   }
-  const auto lookup = std::make_shared<Lookup>(Lookup{runtime_.now(), kind});
-  lookups[bucket] = lookup;
-  tasks_.spawn(run_lookup(tenant, bucket, lookup));
+  ++lookup_count;
+  const auto lookup = std::make_shared<Lookup>(Lookup{runtime_.now()});
+  lookups_[id] = lookup;
+  tasks_.spawn(run_lookup(id, lookup));
+  tasks_.spawn(expire_lookup(id, kind, lookup));
   return absl::OkStatus();
+}
+
+Task<> AccessCache::expire_lookup(BucketId id, LookupKind kind, std::shared_ptr<Lookup> lookup) {
+  co_await sleep_for(runtime_, kBucketLeaseDuration);
+  if (--lookup_counts_[{id.first, kind}] == 0) lookup_counts_.erase({id.first, kind});
+  if (const auto entry = lookups_.find(id); entry != lookups_.end() && entry->second == lookup) lookups_.erase(entry);
+}
+
+Task<> AccessCache::expire_expected_bucket(BucketId id) {
+  while (runtime_.now() < expected_buckets_.at(id)) co_await sleep_until(runtime_, expected_buckets_.at(id));
+  expected_buckets_.erase(id);
 }
 
 Task<Result<std::shared_ptr<const BucketAccess>>> AccessCache::join_lookup(TenantId tenant, std::string bucket,
                                                                            LookupKind kind, TimePoint deadline) {
-  const auto& lookups = lookups_[tenant];
-  if (const auto entry = lookups.find(bucket); entry == lookups.end() || !has_valid_lease(*entry->second)) {
-    if (Status status = start_lookup(tenant, bucket, kind); !status.ok()) co_return status;
+  const BucketId id(tenant, std::move(bucket));
+  if (const auto entry = lookups_.find(id); entry == lookups_.end() || !has_valid_lease(*entry->second)) {
+    if (Status status = start_lookup(id, kind); !status.ok()) co_return status;
   }
-  const std::shared_ptr<Lookup> lookup = lookups.at(bucket);
+  const std::shared_ptr<Lookup> lookup = lookups_.at(id);
   if (!lookup->result) {
     const auto signal = std::make_shared<Signal>(runtime_);
     lookup->waiters.push_back(signal);
@@ -99,8 +104,14 @@ Task<Result<std::shared_ptr<const BucketAccess>>> AccessCache::join_lookup(Tenan
   co_return std::shared_ptr<const BucketAccess>(lookup, &lookup->result->value());
 }
 
-Task<> AccessCache::run_lookup(TenantId tenant, std::string bucket, std::shared_ptr<Lookup> lookup) {
-  lookup->result = co_await read_access(tenant, std::move(bucket));
+Task<> AccessCache::run_lookup(BucketId id, std::shared_ptr<Lookup> lookup) {
+  const Result<BucketAccess>& access = lookup->result.emplace(co_await read_access(id.first, id.second));
+  if (access.ok() && (access->is_public || !access->cors_rules.empty())) {
+    if (expected_buckets_.insert_or_assign(id, runtime_.now() + kRetentionDuration).second)
+      tasks_.spawn(expire_expected_bucket(id));
+  } else if (const auto entry = expected_buckets_.find(id); access.ok() && entry != expected_buckets_.end()) {
+    entry->second = runtime_.now();
+  }
   for (const std::weak_ptr<Signal>& waiter : std::exchange(lookup->waiters, {})) {
     if (const std::shared_ptr<Signal> signal = waiter.lock()) signal->notify();
   }

@@ -27,8 +27,9 @@ class AccessCache {
       : runtime_(runtime), objects_(objects), buckets_(buckets), find_tenant_(std::move(find_tenant)) {}
 
   // The result includes every change of a configuration that was acknowledged before the call, but its bucket may have
-  // been deleted. It is never null. Fails with kDeadlineExceeded at `deadline`.
-  Task<Result<std::shared_ptr<const BucketAccess>>> find_access(TenantId tenant, std::string bucket, bool is_signed,
+  // been deleted. It is never null. Fails with kDeadlineExceeded at `deadline`. `is_trusted` means that a valid key or
+  // form for this bucket has signed the request.
+  Task<Result<std::shared_ptr<const BucketAccess>>> find_access(TenantId tenant, std::string bucket, bool is_trusted,
                                                                 TimePoint deadline);
 
   // Whether the current bucket with this name is public. For a request that has been admitted. It never fails as busy.
@@ -43,31 +44,35 @@ class AccessCache {
  private:
   // Each kind has its own bound, so unsigned requests for arbitrary names cannot block a bucket that is in use.
   enum class LookupKind : std::uint8_t {
-    kUnknown,   // For an unsigned request, unless a recent lookup has found that the bucket allows some.
+    kUnknown,   // For an untrusted request, unless a recent lookup has found that the bucket allows some.
     kExpected,  // For any other request before its admission.
     kAdmitted,  // It has no bound.
   };
 
+  using BucketId = std::pair<TenantId, std::string>;
+
   struct Lookup {
     TimePoint start_time;
-    LookupKind kind = LookupKind::kUnknown;
     std::optional<Result<BucketAccess>> result;
     std::vector<std::weak_ptr<Signal>> waiters;
   };
 
   Task<Result<std::shared_ptr<const BucketAccess>>> join_lookup(TenantId tenant, std::string bucket, LookupKind kind,
                                                                 TimePoint deadline);
-  Status start_lookup(TenantId tenant, const std::string& bucket, LookupKind kind);
+  Status start_lookup(const BucketId& id, LookupKind kind);
   [[nodiscard]] bool has_valid_lease(const Lookup& lookup) const;
-  [[nodiscard]] bool has_recently_allowed_access(const Lookup& lookup) const;
-  Task<> run_lookup(TenantId tenant, std::string bucket, std::shared_ptr<Lookup> lookup);
+  Task<> run_lookup(BucketId id, std::shared_ptr<Lookup> lookup);
+  Task<> expire_lookup(BucketId id, LookupKind kind, std::shared_ptr<Lookup> lookup);
+  Task<> expire_expected_bucket(BucketId id);
   Task<Result<BucketAccess>> read_access(TenantId tenant, std::string bucket);
 
   Runtime& runtime_;
   ObjectService& objects_;
   BucketCache& buckets_;
   TenantLookup find_tenant_;
-  std::map<TenantId, std::map<std::string, std::shared_ptr<Lookup>>> lookups_;  // The latest of each bucket.
+  std::map<BucketId, std::shared_ptr<Lookup>> lookups_;  // The latest of each bucket, until its lease ends.
+  std::map<std::pair<TenantId, LookupKind>, std::size_t> lookup_counts_;  // Of the last lease's duration.
+  std::map<BucketId, TimePoint> expected_buckets_;  // Until when each counts as one that allows some access.
   TaskScope tasks_;
 };
 

@@ -1,5 +1,6 @@
 #include "server/s3/browser/cors.h"
 
+#include <absl/strings/match.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -12,6 +13,11 @@ namespace tierq::s3 {
 namespace {
 
 constexpr std::size_t kMaxRuleCount = 100;
+
+// Anyone can send a preflight, and chooses its number of header names. Each name is compared with each pattern, so the
+// sum of the compared patterns' stored sizes is bounded.
+constexpr std::size_t kMaxComparedSize = 64 * kKiB;
+
 constexpr auto kMethods = std::to_array<std::string_view>({"GET", "HEAD", "PUT", "POST", "DELETE"});
 
 struct RuleList {
@@ -47,24 +53,49 @@ Status add_rule_element(CorsRule& rule, std::string_view name, const std::string
   return absl::OkStatus();
 }
 
-bool matches_any_pattern(const std::vector<std::string>& patterns, std::string_view value) {
-  const std::string text = http::to_lower_case(value);
-  return std::ranges::any_of(patterns, [&](const std::string& original) {
-    const std::string pattern = http::to_lower_case(original);
-    const std::size_t wildcard = pattern.find('*');
-    if (wildcard == std::string::npos) return pattern == text;
-    return text.size() + 1 >= pattern.size() && text.starts_with(pattern.substr(0, wildcard)) &&
-           text.ends_with(pattern.substr(wildcard + 1));
-  });
+bool matches_pattern(std::string_view pattern, std::string_view text) {
+  const auto is_equal = [](std::string_view left, std::string_view right) {
+    return absl::EqualsIgnoreCase({left.data(), left.size()}, {right.data(), right.size()});
+  };
+  const std::size_t wildcard = pattern.find('*');
+  if (wildcard == std::string_view::npos) return is_equal(pattern, text);
+  const std::string_view suffix = pattern.substr(wildcard + 1);
+  return text.size() + 1 >= pattern.size() && is_equal(pattern.substr(0, wildcard), text.substr(0, wildcard)) &&
+         is_equal(suffix, text.substr(text.size() - suffix.size()));
 }
 
-bool allows_headers(const CorsRule& rule, std::string_view headers) {
-  while (!headers.empty()) {
-    const std::string_view name = http::trim_whitespace(http::consume_token(headers, ','));
-    if (!name.empty() && !matches_any_pattern(rule.allowed_headers, name)) return false;
+// Matches one request against a bucket's rules. Nothing matches once it has compared `kMaxComparedSize`.
+class RuleMatcher {
+ public:
+  RuleMatcher(std::string_view origin, std::string_view method, std::string_view headers)
+      : origin_(origin), method_(method) {
+    while (!headers.empty()) {
+      const std::string_view name = http::trim_whitespace(http::consume_token(headers, ','));
+      if (!name.empty()) header_names_.push_back(name);
+    }
   }
-  return true;
-}
+
+  bool matches_rule(const CorsRule& rule) {
+    return matches_any_pattern(rule.origins, origin_) && std::ranges::count(rule.methods, method_) > 0 &&
+           std::ranges::all_of(header_names_,
+                               [&](std::string_view name) { return matches_any_pattern(rule.allowed_headers, name); });
+  }
+
+ private:
+  bool matches_any_pattern(const std::vector<std::string>& patterns, std::string_view text) {
+    for (const std::string& pattern : patterns) {
+      compared_size_ += sizeof(std::uint32_t) + pattern.size();
+      if (compared_size_ > kMaxComparedSize) return false;
+      if (matches_pattern(pattern, text)) return true;
+    }
+    return false;
+  }
+
+  std::string_view origin_;
+  std::string_view method_;
+  std::vector<std::string_view> header_names_;
+  std::size_t compared_size_ = 0;
+};
 
 }  // namespace
 
@@ -104,10 +135,9 @@ bool add_cors_fields(http::ResponseHead& head, const CorsRules& rules, const Req
   const std::string_view method =
       request.find_field("access-control-request-method").value_or(request.get_head().method);
   const std::string_view headers = request.find_field("access-control-request-headers").value_or("");
-  const auto rule = std::ranges::find_if(rules, [&](const CorsRule& candidate) {
-    return matches_any_pattern(candidate.origins, origin) && std::ranges::count(candidate.methods, method) > 0 &&
-           allows_headers(candidate, headers);
-  });
+  RuleMatcher matcher(origin, method, headers);
+  const auto rule =
+      std::ranges::find_if(rules, [&](const CorsRule& candidate) { return matcher.matches_rule(candidate); });
   if (rule == rules.end()) return false;
   const bool allows_all = std::ranges::count(rule->origins, "*") > 0;
   head.add_field("Access-Control-Allow-Origin", allows_all ? "*" : origin);

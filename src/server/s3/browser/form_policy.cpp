@@ -20,6 +20,12 @@ using nlohmann::json;
 
 constexpr ErrorType kInvalidPolicyDocument{400, "InvalidPolicyDocument"};
 
+// Some upload libraries send the numbers as strings.
+std::optional<std::uint64_t> parse_size(const json& operand) {
+  if (operand.is_number_unsigned()) return operand.get<std::uint64_t>();
+  return operand.is_string() ? http::parse_unsigned(operand.get<std::string>()) : std::nullopt;
+}
+
 class ConditionChecker {
  public:
   explicit ConditionChecker(const FormFields& fields) : fields_(fields) {}
@@ -29,10 +35,10 @@ class ConditionChecker {
       return check_field(condition.begin().key(), condition.front().get<std::string>(), /*is_prefix=*/false);
     if (condition.is_array() && condition.size() == 3 && condition[0].is_string()) {
       const std::string operation = http::to_lower_case(condition[0].get<std::string>());
-      if (operation == "content-length-range" && condition[1].is_number_unsigned() &&
-          condition[2].is_number_unsigned()) {
-        sizes_ = {std::max(sizes_.min, condition[1].get<std::uint64_t>()),
-                  std::min(sizes_.max, condition[2].get<std::uint64_t>())};
+      const std::optional<std::uint64_t> min_size = parse_size(condition[1]);
+      const std::optional<std::uint64_t> max_size = parse_size(condition[2]);
+      if (operation == "content-length-range" && min_size && max_size) {
+        sizes_ = {std::max(sizes_.min, *min_size), std::min(sizes_.max, *max_size)};
         return absl::OkStatus();
       }
       if ((operation == "eq" || operation == "starts-with") && condition[1].is_string() && condition[2].is_string() &&

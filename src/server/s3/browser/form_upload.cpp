@@ -43,6 +43,11 @@ std::string_view find_header_field(std::string_view lines, std::string_view name
   return {};
 }
 
+Status make_fields_size_error() {
+  return make_error({400, "MaxPostPreDataLengthExceededError"},
+                    fmt::format("the fields before the file exceed {} bytes", kMaxFieldsSize));
+}
+
 bool is_put_field(std::string_view name) {
   return name.starts_with("x-amz-") || name.starts_with("content-") || name == "cache-control" || name == "expires";
 }
@@ -70,10 +75,7 @@ Task<Status> FormUpload::fill_buffer() {
 Task<Result<std::string>> FormUpload::read_until(std::string separator) {
   for (std::size_t start = 0;;) {
     const std::size_t end = buffer_.find(separator, start);
-    if (fields_size_ + std::min(end, buffer_.size()) > kMaxFieldsSize) {
-      co_return make_error({400, "MaxPostPreDataLengthExceededError"},
-                           fmt::format("the fields before the file exceed {} bytes", kMaxFieldsSize));
-    }
+    if (fields_size_ + std::min(end, buffer_.size()) > kMaxFieldsSize) co_return make_fields_size_error();
     if (end != Bytes::npos) {
       std::string text = buffer_.substr(0, end);
       buffer_.erase(0, end + separator.size());
@@ -108,16 +110,28 @@ Task<Status> FormUpload::read_fields(const Request& request) {
       if (!fields_.contains("key") || fields_["key"].empty())
         co_return make_error(kInvalidArgument, "the form needs the field \"key\" before its file");
       const std::string_view path = find_field_parameter(disposition, "filename");
-      fields_["key"] = absl::StrReplaceAll(fields_["key"],
-                                           {{"${filename}", std::string(path.substr(path.find_last_of("/\\") + 1))}});
       fields_["bucket"] = request.get_name().bucket;
-      co_return absl::OkStatus();
+      co_return substitute_filename(path.substr(path.find_last_of("/\\") + 1));
     }
     Result<std::string> value = co_await read_until(delimiter_);
     if (!value.ok()) co_return value.status();
     if (!fields_.emplace(name, std::move(*value)).second)
       co_return make_error(kInvalidArgument, fmt::format("the form has the field \"{:.64}\" twice", name));
   }
+}
+
+// The size is checked first, because it is the product of two numbers that the client chooses.
+Status FormUpload::substitute_filename(std::string_view filename) {
+  constexpr const char* kVariable = "${filename}";
+  for (auto& [name, value] : fields_) {
+    if (name == "bucket") continue;
+    for (std::size_t index = value.find(kVariable); index != std::string::npos;
+         index = value.find(kVariable, index + 1))
+      fields_size_ += filename.size();
+    if (fields_size_ > kMaxFieldsSize) return make_fields_size_error();
+    absl::StrReplaceAll({{kVariable, std::string(filename)}}, &value);
+  }
+  return absl::OkStatus();
 }
 
 Result<Identity> FormUpload::authenticate_form(Authenticator& authenticator, WallTime now) const {
@@ -149,19 +163,23 @@ Task<Status> FormUpload::buffer_whole_file(TenantBudget& buffers, TenantId tenan
                                         : absl::OkStatus();
 }
 
-Task<Status> FormUpload::open_file(TenantBudget& buffers, TenantId tenant, WallTime now) {
+Status FormUpload::check_policy(WallTime now) {
   const Result<SizeRange> allowed = check_form_policy(fields_, now);
-  if (!allowed.ok()) co_return allowed.status();
+  if (allowed.ok()) allowed_sizes_ = *allowed;
+  return allowed.status();
+}
+
+Task<Status> FormUpload::open_file(TenantBudget& buffers, TenantId tenant) {
   is_streamed_ = buffer_.size() + unreceived_size_ > kMaxBufferedSize;
   if (is_streamed_) {
     unread_size_ = buffer_.size() + unreceived_size_ - delimiter_.size() - kFinalSuffix.size();
   } else if (Status status = co_await buffer_whole_file(buffers, tenant); !status.ok()) {
     co_return status;
   }
-  if (unread_size_ < allowed->min || unread_size_ > allowed->max) {
-    co_return make_error(
-        unread_size_ < allowed->min ? kEntityTooSmall : kEntityTooLarge,
-        fmt::format("the file has {} bytes; the policy allows {} to {}", unread_size_, allowed->min, allowed->max));
+  if (unread_size_ < allowed_sizes_.min || unread_size_ > allowed_sizes_.max) {
+    co_return make_error(unread_size_ < allowed_sizes_.min ? kEntityTooSmall : kEntityTooLarge,
+                         fmt::format("the file has {} bytes; the policy allows {} to {}", unread_size_,
+                                     allowed_sizes_.min, allowed_sizes_.max));
   }
   co_return make_put_head();
 }
@@ -198,8 +216,11 @@ Task<Result<std::size_t>> FormUpload::read_body(std::span<char> buffer) {
   const auto size = std::min<std::uint64_t>({buffer.size(), unread_size_, data.size() - lookahead_size});
   if (is_streamed_ && (data.substr(0, size + lookahead_size).find(delimiter_) < size ||
                        (size == unread_size_ && data.substr(size) != delimiter_ + std::string(kFinalSuffix)))) {
-    co_return make_error(kMalformedPostRequest,
-                         fmt::format("a file of more than {} bytes must be the form's last field", kMaxBufferedSize));
+    co_return make_error(
+        kMalformedPostRequest,
+        fmt::format(
+            "a file of more than {} bytes must be the form's last field, and CRLF must follow the last boundary",
+            kMaxBufferedSize));
   }
   data.copy(buffer.data(), size);
   buffer_offset_ += size;

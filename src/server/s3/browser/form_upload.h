@@ -16,11 +16,12 @@ class FormUpload final : public http::Exchange {
   // `exchange` outlives this object.
   explicit FormUpload(http::Exchange& exchange) : exchange_(exchange) {}
 
-  // Call these three in order. The first reads the body up to the file. The second verifies the policy's signature.
-  // The third finds the file's size, and checks the policy.
+  // Call these four in order. The first reads the body up to the file. The second verifies the policy's signature.
+  // The third checks the fields against the policy, and the last the file's size.
   Task<Status> read_fields(const Request& request);
   Result<Identity> authenticate_form(Authenticator& authenticator, WallTime now) const;
-  Task<Status> open_file(TenantBudget& buffers, TenantId tenant, WallTime now);
+  Status check_policy(WallTime now);
+  Task<Status> open_file(TenantBudget& buffers, TenantId tenant);
 
   // Turns the response of the PutObject into the one that the form asks for.
   [[nodiscard]] Response convert_response(Response response) const;
@@ -39,6 +40,7 @@ class FormUpload final : public http::Exchange {
   // Removes the text up to `separator`, and that, from `buffer_`.
   Task<Result<std::string>> read_until(std::string separator);
 
+  Status substitute_filename(std::string_view filename);
   Task<Status> buffer_whole_file(TenantBudget& buffers, TenantId tenant);
   Status make_put_head();
 
@@ -47,6 +49,7 @@ class FormUpload final : public http::Exchange {
   std::string bucket_path_;
   FormFields fields_;
   std::size_t fields_size_ = 0;
+  SizeRange allowed_sizes_;
   Bytes buffer_;
   std::size_t buffer_offset_ = 0;      // Of the file's next byte.
   std::uint64_t unreceived_size_ = 0;  // Of the body.

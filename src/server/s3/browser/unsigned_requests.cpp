@@ -31,7 +31,7 @@ Task<Status> check_preflight(const Request& request, Authenticator& authenticato
   if (*tenant == nullptr)
     co_return make_error(kAccessForbidden, "a preflight must name a tenant, by a presigned URL or as /TENANT:BUCKET");
   const auto bucket =
-      co_await access.find_access((*tenant)->id, request.get_name().bucket, /*is_signed=*/false, options->deadline);
+      co_await access.find_access((*tenant)->id, request.get_name().bucket, /*is_trusted=*/false, options->deadline);
   if (!bucket.ok()) co_return bucket.status();
   if (add_cors_fields(head, (*bucket)->cors_rules, request)) co_return absl::OkStatus();
   co_return make_error(kAccessForbidden, "no CORS rule of the bucket allows this origin, method and header fields");
@@ -46,7 +46,7 @@ Task<Result<Response>> run_anonymous_operation(Operation& operation, OperationHa
                          "an unsigned request may only read and list objects, without response-* parameters");
   }
   const std::string& bucket = operation.get_name().bucket;
-  const auto access = co_await operation.access.find_access(operation.identity.tenant, bucket, /*is_signed=*/false,
+  const auto access = co_await operation.access.find_access(operation.identity.tenant, bucket, /*is_trusted=*/false,
                                                             operation.store.make_deadline());
   if (!access.ok()) co_return access.status();
   if (!(*access)->is_public) co_return make_private_bucket_error();

@@ -113,6 +113,19 @@ Task<Status> store_bucket(Operation& operation, const BucketMetadata& metadata) 
   co_return status;
 }
 
+// rclone sends CreateBucket with an upload's ACL before that upload, which must not publish the bucket's other objects.
+// An empty bucket may be that of an earlier attempt.
+Task<Status> publish_existing_bucket(Operation& operation) {
+  const Status status = co_await check_bucket_empty(operation);
+  if (status.ok()) co_return co_await store_bucket_acl(operation);
+  if (describe_error(status).code != kBucketNotEmpty.code) co_return status;
+  const Result<bool> is_public =
+      co_await operation.access.check_bucket_public(operation.store, operation.get_name().bucket);
+  if (is_public.value_or(true)) co_return is_public.status();
+  co_return make_error({409, "BucketAlreadyOwnedByYou"},
+                       "the bucket is private and has objects, so only PutBucketAcl can make it public");
+}
+
 // Yields the version of the bucket's key that has the deletion mark.
 Task<Result<Version>> mark_bucket(TenantStore& store, const Bytes& key, const Record& bucket) {
   if (bucket.get_object_layout().size > 0) co_return bucket.version;
@@ -224,10 +237,12 @@ Task<Result<Response>> create_bucket(Operation& operation) {
   Status status = (co_await operation.store.head_object(make_bucket_key(bucket))).status();
   // An interrupted DeleteBucket must not apply after this response.
   if (status.ok()) status = (co_await operation.buckets.retain_bucket_after_deletion(operation.store, bucket)).status();
-  if (absl::IsNotFound(status) || is_missing_bucket_error(status)) status = co_await store_bucket(operation, metadata);
+  const bool is_new = absl::IsNotFound(status) || is_missing_bucket_error(status);
+  if (is_new) status = co_await store_bucket(operation, metadata);
   if (!status.ok() && !absl::IsAlreadyExists(status)) co_return status;
   if (operation.request.find_field("x-amz-acl") == kPublicReadAcl) {
-    if (status = co_await store_bucket_acl(operation); !status.ok()) co_return status;
+    status = co_await (is_new && status.ok() ? store_bucket_acl(operation) : publish_existing_bucket(operation));
+    if (!status.ok()) co_return status;
   }
   Response response;
   response.head.add_field("Location", "/" + bucket);

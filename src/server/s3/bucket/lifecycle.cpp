@@ -36,13 +36,28 @@ Status parse_number(pugi::xml_node element, std::uint64_t min, std::uint64_t max
                                                   element.child_value()));
 }
 
+// A `Duration` ends in the year 2262. A later date is stored as its number of days below the maximum, and so is never
+// due.
+constexpr auto kLastStoredDate = std::chrono::floor<std::chrono::days>(Duration::max());
+constexpr absl::CivilDay kFirstDay(1970, 1, 1);
+constexpr absl::CivilDay kLastDay(9999, 12, 31);
+
 Status parse_date(std::string_view text, std::optional<Duration>& date) {
   absl::Time time;
   if (absl::ParseTime(absl::RFC3339_full, std::string(text), &time, nullptr)) {
-    date = Duration(absl::ToUnixNanos(time));
-    if (*date >= 0s && *date % 24h == 0s) return absl::OkStatus();
+    const absl::CivilDay day = absl::ToCivilDay(time, absl::UTCTimeZone());
+    if (day >= kFirstDay && day <= kLastDay && time == absl::FromCivil(day, absl::UTCTimeZone())) {
+      const std::chrono::days day_count(day - kFirstDay);
+      date = day_count <= kLastStoredDate ? day_count : Duration::max() - Duration(day_count.count());
+      return absl::OkStatus();
+    }
   }
   return make_error(kInvalidArgument, fmt::format("the Date \"{:.64}\" is not midnight UTC in ISO 8601", text));
+}
+
+std::string format_date(Duration date) {
+  const std::int64_t day_count = date <= kLastStoredDate ? date / 24h : (Duration::max() - date).count();
+  return absl::FormatCivilTime(kFirstDay + day_count) + "T00:00:00.000Z";
 }
 
 // An element that is not understood must fail, since the rule would otherwise delete more than it says.
@@ -54,7 +69,12 @@ Status parse_predicate(pugi::xml_node element, LifecycleRule& rule) {
     rule.prefix = element.child_value();
     return validate_key(rule.prefix, "prefix");
   }
-  if (name != "Tag" || !element.child("Key") || !element.child("Value")) return reject_element(element);
+  if (name != "Tag" || !element.child("Key")) return reject_element(element);
+  for (const pugi::xml_node child : element.children()) {
+    const std::string_view child_name = child.name();
+    if (child.type() == pugi::node_element && child_name != "Key" && child_name != "Value")
+      return reject_element(child);
+  }
   rule.tags.push_back({element.child_value("Key"), element.child_value("Value")});
   return absl::OkStatus();
 }
@@ -175,7 +195,7 @@ void add_lifecycle_rules(XmlElement root, const std::vector<LifecycleRule>& rule
     element.add_text("ID", rule.id).add_text("Status", rule.is_enabled ? "Enabled" : "Disabled");
     add_filter(element, rule);
     if (rule.expiration_days) element.add_element("Expiration").add_number("Days", *rule.expiration_days);
-    if (rule.expiration_date) element.add_element("Expiration").add_time("Date", *rule.expiration_date);
+    if (rule.expiration_date) element.add_element("Expiration").add_text("Date", format_date(*rule.expiration_date));
     if (rule.abort_days)
       element.add_element("AbortIncompleteMultipartUpload").add_number("DaysAfterInitiation", *rule.abort_days);
   }

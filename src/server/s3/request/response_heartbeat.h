@@ -32,6 +32,10 @@ class ResponseHeartbeat {
   // Only unless `has_sent_head`: leaves the response to the caller.
   void cancel_sending() { task_.cancel_all(); }
 
+  // The caller has then sent a head of its own, which no error response can follow.
+  void record_body_start() { has_started_body_ = true; }
+  [[nodiscard]] bool has_started_body() const { return has_started_body_; }
+
  private:
   Task<> send_whitespace(Duration head_delay);
 
@@ -40,6 +44,7 @@ class ResponseHeartbeat {
   std::string_view request_id_;
   http::ResponseHead common_head_;
   bool has_sent_head_ = false;
+  bool has_started_body_ = false;
   bool is_writing_ = false;
   bool is_finishing_ = false;
   Status status_;

@@ -90,7 +90,7 @@ std::vector<Case> list_other_cases() {
       {"DELETE", "/bucket?tagging=", "ab"},
       {"PUT", "/bucket?acl=", "a", {{"x-amz-acl", "private"}}},
       {"PUT", "/bucket?acl=", "a", {{"x-amz-acl", "public-read"}}},
-      {"PUT", "/bucket", "a", {{"x-amz-acl", "public-read"}}},
+      {"PUT", "/buck", "a", {{"x-amz-acl", "public-read"}}},
       {"PUT", "/bucket?cors=", "ab", {}, kCorsBody},
       {"PUT", "/bucket?lifecycle=", "ab", {}, kLifecycleBody},
       {"PUT", "/bucket?tagging=", "ab", {}, kTaggingBody},

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "server/s3/browser/form_call.h"
 #include "server/s3/race_fixture.h"
 
@@ -249,6 +251,100 @@ TEST_F(BrowserTest, AFormMustMeetItsPolicyAndItsKeysScope) {
   simulator.run_for(1h);
   EXPECT_EQ(get_outcome(expired), "AccessDenied");
   EXPECT_EQ(count_keys("o"), 0);
+}
+
+TEST_F(BrowserTest, APreflightComparesABoundedNumberOfPatterns) {
+  Bytes rules = kCorsBody;
+  for (int index = 0; index < 100; ++index)
+    rules.insert(rules.find("<AllowedHeader>"), fmt::format("<AllowedHeader>x-{}</AllowedHeader>", index));
+  ASSERT_EQ(get_outcome({"PUT", "/bucket?cors=", rules}), "200");
+  const auto send_names = [this](int count) {
+    std::string names;
+    for (int index = 0; index < count; ++index) names += fmt::format("Content-{},", index);
+    return run_preflight("/first:bucket/key", "https://app.example.org", "PUT", names.c_str());
+  };
+  EXPECT_EQ(send_names(50), "200");
+  EXPECT_EQ(send_names(1000), "AccessForbidden");
+}
+
+TEST_F(BrowserTest, TheCacheReleasesABucketsRulesWhenTheirLeaseEnds) {
+  ASSERT_EQ(get_outcome({"PUT", "/bucket?cors=", kCorsBody}), "200");
+  BucketCache buckets;
+  AccessCache cache(runtime, store, buckets, nullptr);
+  const std::weak_ptr<const BucketAccess> access =
+      simulator.run_task(cache.find_access(1, "bucket", /*is_trusted=*/true, kNever)).value();
+  EXPECT_FALSE(access.expired());
+  simulator.run_for(kBucketLeaseDuration);
+  EXPECT_TRUE(access.expired());
+}
+
+TEST_F(BrowserTest, ExpiredFormsAndKeysOfOtherBucketsDoNotBlockAPublicBucketInUse) {
+  make_bucket_public();
+  add_key("bound", {.bucket = "other"});
+  Call expired = make_form({}, "data");
+  expired.fields["origin"] = "https://example.org";
+  simulator.run_for(1h);
+  for (Call call : {expired, Call{"GET", "", "", {{"origin", "https://example.org"}}, "bound"}}) {
+    const Call listing = make_unsigned_call("GET", "/first:bucket");
+    ASSERT_EQ(get_outcome(listing), "200");
+    simulator.run_for(1s);
+    for (int index = 0; index < 100; ++index) {
+      call.target = fmt::format("/missing{}", index);
+      start_call(call, 0);
+    }
+    simulator.run_for(10ms);
+    EXPECT_EQ(get_outcome(listing), "200") << call.method;
+  }
+}
+
+TEST_F(BrowserTest, AnObjectRefusesThePrivateAclInAPublicBucket) {
+  const Fields acl{{"x-amz-acl", "private"}};
+  const std::vector<Call> calls{{"PUT", "/bucket/key", "data", acl},
+                                {"PUT", "/bucket/copy", "", {*acl.begin(), {"x-amz-copy-source", "bucket/key"}}},
+                                {"POST", "/bucket/key?uploads=", "", acl},
+                                make_form({{"acl", "private"}}, "data", R"(,{"acl":"private"})")};
+  for (const Call& call : calls) EXPECT_LT(run_call(call).status, 300) << call.target;
+  make_bucket_public();
+  for (const Call& call : calls) EXPECT_EQ(get_outcome(call), "NotImplemented") << call.target;
+  ASSERT_EQ(put_acl("private"), "200");
+  for (const Call& call : calls) EXPECT_LT(run_call(call).status, 300) << call.target;
+}
+
+TEST_F(BrowserTest, CreateBucketPublishesNoExistingObject) {
+  get_first_policy().classes.push_back({.name = "anonymous", .limit = ClassRate{100}});
+  const Call creation{"PUT", "/bucket", "", {{"x-amz-acl", "public-read"}}};
+  const Call read = make_unsigned_call("GET", "/first:bucket/key");
+  run_call({"PUT", "/bucket/key", "data"});
+  EXPECT_EQ(get_outcome(creation), "BucketAlreadyOwnedByYou");
+  EXPECT_EQ(get_outcome(read), "AccessDenied");
+
+  run_call({"DELETE", "/bucket/key"});
+  EXPECT_EQ(get_outcome(creation), "200");
+  run_call({"PUT", "/bucket/key", "data"});
+  EXPECT_EQ(get_outcome(creation), "200");
+  EXPECT_EQ(get_outcome(read), "200");
+}
+
+TEST_F(BrowserTest, TheFileNameReplacesItsVariableInEveryFieldWithinTheSizeLimit) {
+  const std::string conditions = R"(,["starts-with","$content-disposition",""],["content-length-range","1","9"])";
+  ASSERT_EQ(get_outcome(make_form({{"Content-Disposition", "inline; filename=${filename}"}}, "data", conditions)),
+            "204");
+  EXPECT_EQ(run_call({"GET", "/bucket/in/a%3Bb"}).fields["content-disposition"], "inline; filename=a;b");
+  EXPECT_EQ(get_outcome(make_form({}, "ten bytes.", conditions)), "EntityTooLarge");
+
+  Call form = make_form({{"key", "in/${filename}${filename}${filename}"}}, "data");
+  form.body.insert(form.body.find("a;b"), 8000, 'x');
+  EXPECT_EQ(get_outcome(form), "MaxPostPreDataLengthExceededError");
+}
+
+using KnownIssueForm = BrowserTest;
+
+TEST_F(KnownIssueForm, StoresALargeFileWithoutALineBreakAfterTheLastBoundary) {
+  Call form = make_form({}, make_random_bytes(5 * kMiB));
+  form.body.resize(form.body.size() - 2);
+  const Reply reply = run_call(form);
+  EXPECT_THAT(reply.body, testing::HasSubstr("CRLF"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply.get_outcome(), "204"), "MalformedPOSTRequest");
 }
 
 }  // namespace

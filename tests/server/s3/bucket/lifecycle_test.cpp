@@ -58,6 +58,23 @@ class LifecycleTest : public testing::Test, public RaceFixture {
   std::vector<std::string> list_keys() { return run_call({"GET", "/bucket"}).get_values("//Key"); }
 };
 
+TEST_F(LifecycleTest, KeepsADistantDateAndTakesAMissingTagValueForAnEmptyOne) {
+  put_objects(1);
+  for (const char* day : {"2262-04-11", "2262-04-12", "9999-12-31"}) {
+    put_rule("", fmt::format("<Expiration><Date>{}T00:00:00Z</Date></Expiration>", day));
+    simulator.run_for(1min);
+    EXPECT_EQ(run_call({"GET", "/bucket?lifecycle="}).get_value("//Date"), fmt::format("{}T00:00:00.000Z", day));
+  }
+  run_call({"PUT", "/bucket/empty", "data", {{"x-amz-tagging", "state="}}});
+  run_call({"PUT", "/bucket/kept", "data", {{"x-amz-tagging", "state=keep"}}});
+  EXPECT_EQ(get_outcome(make_rule_call(std::string("<Filter><Tag><Key>state</Key><value>a</value></Tag></Filter>") +
+                                       kPastDate)),
+            "MalformedXML");
+  put_rule("<Tag><Key>state</Key></Tag>", kPastDate);
+  simulator.run_for(1min);
+  EXPECT_THAT(list_keys(), ElementsAre("0", "kept"));
+}
+
 TEST_F(LifecycleTest, RulesFromBeforeTheAbandonmentOfTheirGroupDeleteNothing) {
   put_rule("", kOneDay);
   put_objects(3);
