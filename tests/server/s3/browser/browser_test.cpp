@@ -344,7 +344,7 @@ TEST_F(KnownIssueForm, StoresALargeFileWithoutALineBreakAfterTheLastBoundary) {
   form.body.resize(form.body.size() - 2);
   const Reply reply = run_call(form);
   EXPECT_THAT(reply.body, testing::HasSubstr("CRLF"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply.get_outcome(), "204"), "MalformedPOSTRequest");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply.get_outcome(), "204"), "IncompleteBody");
 }
 
 }  // namespace
