@@ -43,6 +43,8 @@ Verdict check_answered(const RunView& view) {
   std::size_t excused_count = 0;
   std::size_t violation_count = 0;
   for (const history::Attempt& attempt : record.clients.attempts) {
+    // A request has no deadline unless its client announces one.
+    if (attempt.outcome == Outcome::kTimeout && !record.metadata.announces_timeouts) continue;
     const history::TenantRecord& tenant = record.tenants[attempt.tenant];
     const Interval interval{.begin = attempt.sent, .end = attempt.completed};
     const std::string_view violation = find_violation(attempt, tenant.timeout);

@@ -122,6 +122,7 @@ struct RunMetadata {
   double cold_sample_fraction = 1;  // Below 1 if the run stored only a sample of the cold data.
   bool uses_s3 = false;
   bool signs_payloads = false;  // With S3.
+  bool announces_timeouts = true;
   bool is_encrypted = false;
   std::optional<std::uint64_t> trace_hash;  // Of the simulator.
   std::string file_system;                  // Under the nodes' data directories, such as "tmpfs".

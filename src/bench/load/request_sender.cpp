@@ -68,6 +68,7 @@ RequestSender::RequestSender(Runtime& runtime, const stream::Connector& s3_conne
     s3_gateways_.emplace_back(runtime, s3_connector, signer_,
                               S3ClientConfig{.address = address,
                                              .signs_payloads = config_.scenario.signs_payloads,
+                                             .announces_timeouts = config_.scenario.announces_timeouts,
                                              .max_idle_count = std::max<std::size_t>(max_idle_count, 1)});
   }
 }

@@ -118,7 +118,8 @@ Task<Status> S3Client::send_request(HttpConnection& connection, const Call& call
   const auto add_field = [&](std::string_view name, std::uint64_t value) {
     head.append(name).append(": ").append(std::to_string(value)).append("\r\n");
   };
-  add_field(s3::kTimeoutField, std::max(native::get_gateway_timeout(request.deadline - runtime_.now()), {}) / 1ms);
+  if (config_.announces_timeouts || request.preload)
+    add_field(s3::kTimeoutField, std::max(native::get_gateway_timeout(request.deadline - runtime_.now()), {}) / 1ms);
   if (request.preload) add_field(s3::kPreloadField, 1);
   if (layout.size != layout.modeled_size || layout.get_stripe_count() > 1) {
     add_field(s3::kModeledSizeField, layout.modeled_size);

@@ -16,6 +16,7 @@ struct S3ClientConfig {
 
   // The signature covers the body of an upload of one stripe. A longer upload is streamed, and never hashed.
   bool signs_payloads = true;
+  bool announces_timeouts = true;  // A preload always does.
 
   // Each tenant has connections of its own, until this many are idle.
   std::size_t max_idle_count = 0;

@@ -43,6 +43,9 @@ void read_cluster(const Field& root, Scenario& scenario) {
   cluster.get("repair_deadline").read_duration(scenario.repair_deadline);
   cluster.get("protocol").read_choice(scenario.protocol, {{"native", Protocol::kNative}, {"s3", Protocol::kS3}});
   cluster.get("sign_payloads").read_bool(scenario.signs_payloads);
+  cluster.get("announce_timeouts").read_bool(scenario.announces_timeouts);
+  if (!scenario.announces_timeouts && scenario.protocol != Protocol::kS3)
+    cluster.get("announce_timeouts").reject("expected true, because every native request has a timeout");
   cluster.get("encrypt").read_bool(scenario.is_encrypted);
 
   const auto read_cores = [&](const char* role, std::optional<double>& output) {

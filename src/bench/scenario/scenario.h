@@ -107,8 +107,9 @@ struct Scenario {
   DiskProfile disk_profile;
   std::optional<DeviceProfile> device;  // No value means modeled disks.
   Protocol protocol = Protocol::kNative;
-  bool signs_payloads = true;  // With S3.
-  bool is_encrypted = false;   // On real processes: HTTPS, and TLS on all connections of nodes and gateways.
+  bool signs_payloads = true;      // With S3.
+  bool announces_timeouts = true;  // With S3. Otherwise a client just closes its connection at its timeout.
+  bool is_encrypted = false;       // On real processes: HTTPS, and TLS on all connections of nodes and gateways.
 
   // In the simulator, the part of a core that each process of the role has. No value means that work takes no time.
   std::optional<double> gateway_cores;

@@ -1,5 +1,5 @@
 find_package(CLI11 REQUIRED)
-add_executable(qos_campaign class_generator.cpp main.cpp process_pool.cpp realistic_profile.cpp scenario_builder.cpp stress_profile.cpp timeline.cpp)
+add_executable(qos_campaign class_generator.cpp client_generator.cpp main.cpp process_pool.cpp realistic_profile.cpp scenario_builder.cpp stress_profile.cpp timeline.cpp)
 target_link_libraries(qos_campaign PRIVATE expected_failures tierq_registry tierq_bench tierq_check CLI11::CLI11)
 
 set(last_seed 30)

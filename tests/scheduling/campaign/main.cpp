@@ -1,9 +1,12 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <ctime>
 #include <map>
 #include <numeric>
+#include <set>
+#include <utility>
 
 #include "base/codec.h"
 #include "bench/check/promises.h"
@@ -30,6 +33,8 @@ struct Options {
   bool skips_large_seeds = false;
   bool uses_devices = false;
   bool draws_classes = false;
+  bool hides_timeouts = false;
+  bool adds_transfers = false;
   bool is_verbose = false;
   bool uses_expected_failures = false;
 };
@@ -63,8 +68,9 @@ std::string generate_device_table(const std::string& scenario_text, std::uint64_
 }
 
 std::string generate_scenario(const Options& options, std::uint64_t seed) {
-  const std::string text =
-      options.profile == "stress" ? generate_stress_scenario(seed) : generate_realistic_scenario(seed);
+  std::string text = options.profile == "stress" ? generate_stress_scenario(seed) : generate_realistic_scenario(seed);
+  if (options.hides_timeouts) text = hide_client_timeouts(std::move(text));
+  if (options.adds_transfers) text = add_transfer_tenant(std::move(text), seed);
   return (options.draws_classes ? add_random_classes(text, seed) : text) +
          (options.uses_devices ? generate_device_table(text, seed) : "");
 }
@@ -77,6 +83,30 @@ std::vector<std::uint64_t> list_seeds(const Options& options) {
   }
   if (options.skips_large_seeds) std::erase_if(seeds, is_large_seed);
   return seeds;
+}
+
+// The reservation of the tenant with transfers, without the stripes of its failed attempts, which its client cannot
+// use.
+check::Verdict check_whole_transfers(history::RunRecord record) {
+  const auto tenant = static_cast<std::uint32_t>(
+      std::ranges::find_if(record.tenants,
+                           [](const auto& item) { return item.name.starts_with(kTransferTenantName); }) -
+      record.tenants.begin());
+  std::erase_if(record.clients.attempts, [&](const history::Attempt& attempt) { return attempt.tenant != tenant; });
+  for (std::uint32_t index = 0; index < record.tenants.size(); ++index) {
+    if (index != tenant) record.tenants[index].saturated.clear();
+  }
+  std::set<std::uint32_t> failed_requests;
+  for (const history::Attempt& attempt : record.clients.attempts) {
+    if (!attempt.is_success() && attempt.outcome != history::Outcome::kCancelled)
+      failed_requests.insert(attempt.request);
+  }
+  std::erase_if(record.clients.stripes, [&](const history::StripeCompletion& stripe) {
+    return stripe.tenant != tenant || failed_requests.contains(stripe.request);
+  });
+  check::Verdict verdict = check::check_reservation(check::RunView(record));
+  verdict.promise = "transfers";
+  return verdict;
 }
 
 SeedResult run_seed(const Options& options, std::uint64_t seed, const Policy& policy) {
@@ -95,7 +125,9 @@ SeedResult run_seed(const Options& options, std::uint64_t seed, const Policy& po
   SeedResult result;
   if (options.timeline_tick_count > 0)
     result.timeline = format_timeline(*record, options.timeline_tick_count * check::kTick);
-  for (const check::Verdict& verdict : check::check_promises(*record)) {
+  std::vector<check::Verdict> verdicts = check::check_promises(*record);
+  if (options.adds_transfers) verdicts.push_back(check_whole_transfers(*record));
+  for (const check::Verdict& verdict : verdicts) {
     if (verdict.status == check::PromiseStatus::kHeld) result.held.push_back(verdict.promise);
     if (verdict.status != check::PromiseStatus::kBroken) continue;
     result.broken.push_back({verdict.promise, verdict.margin.value_or(-1)});
@@ -196,8 +228,13 @@ int main(int argc, char** argv) {
                "Replace the modeled disks by devices with a random jitter and sync time");
   app.add_flag("--classes", options.draws_classes,
                "Divide the load of some tenant groups among random traffic classes");
+  app.add_flag("--unannounced-timeouts", options.hides_timeouts,
+               "Use S3 clients that close their connections at timeouts that they do not announce");
+  app.add_flag("--transfers", options.adds_transfers,
+               "Add a throttled tenant with requests of several stripes, and check its reservation in whole requests");
   app.add_option("--scenario", options.scenario_path, "Run this scenario file instead of a seed")
-      ->excludes("--devices", "--classes", "--profile", "--first-seed", "--count", "--seeds");
+      ->excludes("--devices", "--classes", "--unannounced-timeouts", "--transfers", "--profile", "--first-seed",
+                 "--count", "--seeds");
   app.add_option("--timeline", options.timeline_tick_count,
                  "Print each run's service by tenant group, in steps of this many times 100 ms")
       ->check(CLI::PositiveNumber);
@@ -205,7 +242,7 @@ int main(int argc, char** argv) {
   app.add_flag("--verbose", options.is_verbose, "Also print the seeds that break no promise");
   app.add_flag("--expected-failures", options.uses_expected_failures,
                "Pass only if the broken promises and margins match tests/scheduling/expected_failures/list.txt")
-      ->excludes("--devices", "--classes");
+      ->excludes("--devices", "--classes", "--unannounced-timeouts", "--transfers");
   app.add_flag("--print", print_only, "Print the first seed's scenario file for `tierq bench`, and run nothing");
   CLI11_PARSE(app, argc, argv);
   if (print_only) {

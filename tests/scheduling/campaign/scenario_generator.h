@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <string>
+#include <string_view>
 
 // Each profile returns a scenario file that is a function of `seed`. Both draw every kind of fault, and leave out only
 // the schedules that destroy the data of more than two nodes.
@@ -17,6 +18,16 @@ std::string generate_realistic_scenario(std::uint64_t seed);
 // Gives some tenant groups of the scenario file `text` one to three traffic classes with loads of their own. It draws
 // from a separate stream, and changes nothing else.
 std::string add_random_classes(std::string text, std::uint64_t seed);
+
+// Makes all clients of the scenario file `text` use S3, and close their connections at timeouts that they do not
+// announce.
+std::string hide_client_timeouts(std::string text);
+
+inline constexpr std::string_view kTransferTenantName = "transfers";
+
+// Adds a tenant that asks for three times its reservation in requests of 2-27 stripes. Its timeout is at least four
+// times one request at that rate. It draws from a separate stream, and changes nothing else.
+std::string add_transfer_tenant(std::string text, std::uint64_t seed);
 
 // Whether the realistic scenario of `seed` has 300-1,500 tenants on 200-500 disks.
 constexpr bool is_large_seed(std::uint64_t seed) { return seed % 10 == 0; }
