@@ -26,8 +26,13 @@ struct Operation {
   State state = State::kFinished;
   Feedback feedback;  // Set at the release.
   ClassIndex traffic_class = 0;
+  bool is_transfer_start = false;   // With `is_continuation`: its request has had no service yet, but waits like one.
+  bool has_more_stripes = false;    // Continuations will follow this first operation of a request.
+  TimePoint request_time = kNever;  // When its request arrived. The default is when it is enqueued.
+  TimePoint client_deadline = kNever;  // Of the whole request, if its client has announced one.
 
   // The fields below belong to the scheduler.
+  bool has_overtaken = false;  // It was released ahead of a continuation whose client leaves earlier.
   bool is_resumed = false;
   bool is_shed = false;  // Its deadline is that of a tier that did not fit.
   TimePoint release_time;

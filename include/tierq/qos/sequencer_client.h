@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "tierq/qos/client_window.h"
+#include "tierq/qos/operation_queue.h"
 
 namespace tierq::qos {
 
@@ -41,15 +42,18 @@ class SequencerClient {
   void correct_price(Operation& operation, Cost price, TimePoint now);
 
   // The same for an estimate, before any I/O. If too low estimates would overdraw the tenant's limit, the operation
-  // returns to the front of its queue instead.
+  // returns to the front of its queue instead. So does one that has overtaken a transfer, and `has_more_stripes`.
   void correct_estimate(Operation& operation, Cost price, TimePoint now);
 
   // Returns the feedback for an I/O of a released operation that starts at `now`. The deadline moves up if its tier was
   // shed and fits again. A reserved one counts from the release, so that later rounds of I/O do not each wait for it.
   Feedback make_feedback(Operation& operation, TimePoint now);
 
-  // `kUnused` is a failure before any I/O.
-  enum class Outcome : std::uint8_t { kCompleted, kFailed, kUnused };
+  // When to refuse a queued operation so that its client gets the reply, if that precedes its expiry, or `kNever`.
+  TimePoint select_refusal_time(const Operation& operation, TimePoint now);
+
+  // `kUnused` is a failure before any I/O. `kCancelled` is one in the queue, because the client has gone.
+  enum class Outcome : std::uint8_t { kCompleted, kFailed, kUnused, kCancelled };
   void finish_operation(Operation& operation, Outcome outcome, TimePoint now);
 
   // For an operation that has finished as completed, but whose reply then fails. Returns whether it was refunded.
@@ -104,16 +108,8 @@ class SequencerClient {
   [[nodiscard]] std::span<const ClassStatus> get_class_statuses(TenantId tenant) const;
 
  private:
-  struct Queue {
-    LinkedList<Operation> operations;
-    Operation* last_continuation = nullptr;
-    Operation* last_late = nullptr;  // Up to it, operations have too little time left.
-    Cost overtaking_debt{};          // What continuations get before another operation overtakes them.
-    Cost exact_price_credit{};       // What operations with an exact price get before the next one with an estimate.
-  };
-
   struct ClassFlow {
-    Queue queue;
+    OperationQueue queue;
     GrantCounts received;
     Cost service{};
   };
@@ -133,7 +129,7 @@ class SequencerClient {
     TenantId tenant = 0;
     std::uint64_t policy_version = 0;
     FlowStatus status;
-    Queue queue;  // Unused if it has `classes`.
+    OperationQueue queue;  // Unused if it has `classes`.
     std::unique_ptr<Classes> classes;
     std::uint32_t class_timer_index = 0;
 
@@ -158,7 +154,7 @@ class SequencerClient {
     bool is_changed = false;                   // In `changed_`.
     std::uint64_t sent_sequence = 0;           // Of the first report with its latest change, or 0.
 
-    Queue& get_queue(ClassIndex index) { return classes ? classes->flows[index].queue : queue; }
+    OperationQueue& get_queue(ClassIndex index) { return classes ? classes->flows[index].queue : queue; }
   };
 
   void update_flow(Flow& flow, TimePoint now);
@@ -169,13 +165,9 @@ class SequencerClient {
   void clear_active_shares(TimePoint now);
   void record_change(Flow& flow);
   void add_queued(Flow& flow, Operation& operation);
-  static void insert_operation(Flow& flow, Operation& operation, TimePoint now);
   [[nodiscard]] Duration get_required_time(const Flow& flow, bool is_reserved) const;
   [[nodiscard]] bool needs_more_time(const Flow& flow, const Operation& operation, TimePoint now) const;
   [[nodiscard]] Operation& select_operation(Flow& flow, ClassIndex index, bool is_reserved, TimePoint now) const;
-  [[nodiscard]] static Operation& select_operation_by_expiry(Queue& queue, bool is_limited, TimePoint min_expiry);
-  [[nodiscard]] static Operation& apply_exact_price_credit(Queue& queue, Operation& default_operation,
-                                                           TimePoint min_expiry, TimePoint now);
   void remove_queued(Flow& flow, Operation& operation);
   [[nodiscard]] bool has_priority(const Flow& flow, const Operation& operation) const;
   [[nodiscard]] Duration get_deadline(const Flow& flow, const Operation& operation, bool is_reserved,

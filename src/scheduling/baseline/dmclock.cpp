@@ -146,7 +146,7 @@ class DmClockAdmission::DmClockTicket final : public OpenTicket {
   // The service elsewhere is reported with the next request that names its disk.
   qos::Feedback get_prefetch_feedback() override { return tracker_->policy; }
 
-  void correct_price(Cost price) override {
+  void correct_price(Cost price, bool /*has_more_stripes*/) override {
     if (price > price_)
       reply_time_ = tracker_->pacer.reserve_tokens(price - price_, runtime_.now(), kNever).value_or(kNever);
   }

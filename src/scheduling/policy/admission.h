@@ -31,7 +31,7 @@ class Ticket {
   virtual void record_superseded() {}
 
   // Replaces a price that was admitted with `is_price_estimated`. Called once, before any I/O but a prefetch.
-  virtual void correct_price(Cost /*price*/) {}
+  virtual void correct_price(Cost /*price*/, bool /*has_more_stripes*/) {}
 
   // False if the disks may put the request off in favour of reservations.
   [[nodiscard]] virtual bool is_reserved() const { return true; }
@@ -93,6 +93,12 @@ struct AdmissionRequest {
 
   // What a write needs between its last I/O and `deadline`.
   Duration commit_time{};
+
+  // See `qos::Operation`.
+  bool is_transfer_start = false;
+  bool has_more_stripes = false;
+  TimePoint request_time = kNever;
+  TimePoint client_deadline = kNever;
 };
 
 // Decides at one gateway when a tenant's request may go to the disks. It outlives its tickets.

@@ -8,13 +8,6 @@
 namespace tierq::qos {
 namespace {
 
-// Operations that have waited this long overtake continuations, which keep this many times their service.
-constexpr Duration kOvertakingDelay = std::chrono::seconds(2);
-constexpr int kContinuationShare = 4;
-
-constexpr int kMaxNewestSearchCount = 64;
-constexpr int kMaxExactPriceSearchCount = 1024;
-
 // A flow is active for this long after its latest operation.
 constexpr Duration kActivityDuration = std::chrono::milliseconds(500);
 
@@ -46,7 +39,7 @@ void SequencerClient::set_tenant(TenantId tenant, const TenantRates& rates, std:
 std::vector<Operation*> SequencerClient::remove_tenant(TenantId tenant, TimePoint now) {
   std::vector<Operation*> operations;
   for (ClassIndex index = 0; index < kClassIndexCount; ++index) {
-    while (Operation* operation = flows_.at(tenant).get_queue(index).operations.get_first()) {
+    while (Operation* operation = flows_.at(tenant).get_queue(index).get_first()) {
       operations.push_back(operation);
       finish_operation(*operation, Outcome::kUnused, now);
     }
@@ -157,6 +150,7 @@ void SequencerClient::enqueue(Operation& operation, TimePoint now) {
   flow.active_time = now;
   if (flow.active_share == 0.0F) flow.active_share.reset();
   operation.flow_in_flight = &flow.in_flight;
+  operation.request_time = std::min(operation.request_time, now);
   flow.has_continuations = flow.has_continuations || operation.is_continuation;
   const bool is_under_limit =
       flow.rates.limit == Rate{} || (flow.status.is_under_limit && flow.limit_tokens + flow.limit_overdraft >= 0);
@@ -174,7 +168,7 @@ void SequencerClient::enqueue(Operation& operation, TimePoint now) {
     return;
   }
 
-  insert_operation(flow, operation, now);
+  flow.get_queue(operation.traffic_class).insert_operation(operation, flow.rates.limit, now);
   add_queued(flow, operation);
   if (!flow.classes || needs_grant || is_silent_) return;
 
@@ -192,6 +186,7 @@ void SequencerClient::enqueue(Operation& operation, TimePoint now) {
 void SequencerClient::add_queued(Flow& flow, Operation& operation) {
   operation.state = Operation::State::kQueued;
   flow.status.queued_price += operation.price;
+  if (operation.is_continuation) flow.status.continuation_price += operation.price;
   has_unreported_arrival_ =
       has_unreported_arrival_ || flow.status.queued_count == 0 || flow.status.is_under_reservation;
   if (flow.classes) {
@@ -204,30 +199,6 @@ void SequencerClient::add_queued(Flow& flow, Operation& operation) {
   record_change(flow);
 }
 
-// Requests that have been served in part go first, so that their work is not wasted. Among the others, a short request
-// of a throttled tenant overtakes those that the limit takes longer to pay for.
-void SequencerClient::insert_operation(Flow& flow, Operation& operation, TimePoint now) {
-  Queue& queue = flow.get_queue(operation.traffic_class);
-  Operation* previous = queue.last_continuation;
-  if (operation.is_continuation) {
-    if (operation.is_requeued) {
-      previous = nullptr;
-      for (Operation* next = queue.operations.get_first(); previous != queue.last_continuation && next->is_requeued;
-           next = next->next) {
-        previous = next;
-      }
-    }
-    if (previous == queue.last_continuation) queue.last_continuation = &operation;
-    flow.status.continuation_price += operation.price;
-  } else {
-    operation.time =
-        now + (flow.rates.limit > Rate{} ? get_accrual_time(operation.price, flow.rates.limit) : Duration{});
-    previous = queue.operations.get_last();
-    while (previous != queue.last_continuation && previous->time > operation.time) previous = previous->previous;
-  }
-  queue.operations.insert_after(previous, operation);
-}
-
 Duration SequencerClient::get_required_time(const Flow& flow, bool is_reserved) const {
   return flow.extra_time + (is_reserved ? window_.get_reserved_latency() : window_.get_latency()).get_bound();
 }
@@ -238,69 +209,18 @@ bool SequencerClient::needs_more_time(const Flow& flow, const Operation& operati
          now - operation.release_time >= get_required_time(flow, operation.feedback.is_reserved);
 }
 
-// A GET of a multipart object passes the queue at the estimated price of its manifest, so a cheap request would expire
-// as often as those GETs. After each, waiting operations with an exact price go first, for the price of one stripe.
-Operation& SequencerClient::apply_exact_price_credit(Queue& queue, Operation& default_operation, TimePoint min_expiry,
-                                                     TimePoint now) {
-  const Cost credit = std::exchange(queue.exact_price_credit, Cost{});
-  Operation* operation =
-      queue.last_continuation != nullptr ? queue.last_continuation->next : queue.operations.get_first();
-  for (int count = 0; credit > Cost{} && count < kMaxExactPriceSearchCount; ++count, operation = operation->next) {
-    if (operation == nullptr || now - operation->time < kOvertakingDelay) break;
-    if (operation->is_price_estimated || operation->expiry <= min_expiry) continue;
-    queue.exact_price_credit = credit - operation->price;
-    return *operation;
-  }
-  return default_operation;
-}
-
 Operation& SequencerClient::select_operation(Flow& flow, ClassIndex index, bool is_reserved, TimePoint now) const {
-  Queue& queue = flow.get_queue(index);
-  const TimePoint min_expiry = now + get_required_time(flow, is_reserved);
-  Operation* operation = queue.operations.get_first();
-  // A transfer always has a continuation queued, and would starve the tenant's other requests.
-  if (operation->is_continuation) {
-    Operation* other = queue.last_continuation->next;
-    if (other != nullptr && queue.overtaking_debt <= Cost{} && now - other->time >= kOvertakingDelay) {
-      other = &apply_exact_price_credit(queue, *other, min_expiry, now);
-      queue.overtaking_debt = other->price * kContinuationShare;
-      return *other;
-    }
-    // If the rest of an overtaking request repaid the debt, such requests would starve the transfers.
-    queue.overtaking_debt = operation->is_overtaking
-                                ? std::max(queue.overtaking_debt, operation->price * kContinuationShare)
-                                : std::max(queue.overtaking_debt - operation->price, Cost{});
-    if (operation->is_overtaking) queue.exact_price_credit = operation->price;
-    return *operation;
-  }
-  return apply_exact_price_credit(queue, select_operation_by_expiry(queue, flow.rates.limit > Rate{}, min_expiry),
-                                  min_expiry, now);
+  return flow.get_queue(index).select_operation(flow.rates.limit > Rate{}, now + get_required_time(flow, is_reserved),
+                                                now);
 }
 
-// The oldest operation that has enough time left, or else the newest. Work on any other would be wasted.
-Operation& SequencerClient::select_operation_by_expiry(Queue& queue, bool is_limited, TimePoint min_expiry) {
-  Operation* operation = queue.operations.get_first();
-  if (operation->expiry > min_expiry) return *operation;
-  // The time that is required varies, so the search goes in both directions.
-  if (queue.last_late != nullptr) operation = queue.last_late;
-  while (operation->expiry > min_expiry) operation = operation->previous;
-  while (operation->next != nullptr && operation->expiry <= min_expiry) operation = (queue.last_late = operation)->next;
-  if (operation->expiry > min_expiry || !is_limited) return *operation;
-  // A limited tenant's queue ends with its dearest requests, which are the likeliest to fail and keep the others late.
-  Operation* newest = operation;
-  for (int count = 0; count < kMaxNewestSearchCount && operation != queue.last_continuation; ++count) {
-    if (operation->expiry > newest->expiry) newest = operation;
-    operation = operation->previous;
-  }
-  return *newest;
+TimePoint SequencerClient::select_refusal_time(const Operation& operation, TimePoint now) {
+  return flows_.at(operation.tenant).get_queue(operation.traffic_class).select_refusal_time(operation, now);
 }
 
 void SequencerClient::remove_queued(Flow& flow, Operation& operation) {
-  Queue& queue = flow.get_queue(operation.traffic_class);
   if (flow.classes) count_class_operation(flow, operation, -1);
-  if (queue.last_continuation == &operation) queue.last_continuation = operation.previous;
-  if (queue.last_late == &operation) queue.last_late = operation.previous;
-  queue.operations.erase(operation);
+  flow.get_queue(operation.traffic_class).erase_operation(operation);
   flow.status.queued_price -= operation.price;
   if (operation.is_continuation) flow.status.continuation_price -= operation.price;
   --flow.status.queued_count;
@@ -431,8 +351,9 @@ void SequencerClient::correct_estimate(Operation& operation, Cost price, TimePoi
   const double elapsed = to_double(now - std::exchange(flow.correction_time, now));
   const double repaid = kUnderestimateFraction * flow.share * to_disk_count(flow.rates.limit) * elapsed;
   flow.underestimate = std::max(0.0, flow.underestimate - repaid);
-  if (flow.rates.limit == Rate{} || price <= operation.price ||
-      flow.underestimate <= (flow.share * to_double(flow.rates.burst)) + flow.limit_overdraft) {
+  const bool fits_limit = flow.rates.limit == Rate{} || price <= operation.price ||
+                          flow.underestimate <= (flow.share * to_double(flow.rates.burst)) + flow.limit_overdraft;
+  if (fits_limit && !(operation.has_overtaken && operation.has_more_stripes)) {
     if (flow.rates.limit > Rate{}) flow.underestimate += to_double(price - operation.price);
     correct_price(operation, price, now);
     return;
@@ -442,14 +363,7 @@ void SequencerClient::correct_estimate(Operation& operation, Cost price, TimePoi
   operation.price = price;
   operation.is_price_estimated = false;
   operation.time = operation.release_time;
-  Queue& queue = flow.get_queue(operation.traffic_class);
-  if (operation.is_continuation) {
-    operation.is_requeued = true;
-    insert_operation(flow, operation, now);
-  } else {
-    queue.operations.insert_after(queue.last_continuation, operation);
-  }
-  queue.last_late = nullptr;
+  flow.get_queue(operation.traffic_class).requeue_operation(operation);
   add_queued(flow, operation);
 }
 
@@ -469,12 +383,13 @@ void SequencerClient::finish_operation(Operation& operation, Outcome outcome, Ti
   Flow& flow = flows_.at(operation.tenant);
   if (outcome == Outcome::kCompleted) {
     flow.extra_time -= flow.extra_time / (4 * kMaxDeadlineIoCount);
-  } else if (operation.is_continuation || needs_more_time(flow, operation, now)) {
+  } else if ((operation.is_continuation && !operation.is_transfer_start) || needs_more_time(flow, operation, now)) {
     flow.extra_raise_time = now;
     flow.extra_time = std::min((2 * flow.extra_time) + get_latency_allowance(unit_cost_), kPromiseWindow);
   }
   if (operation.state == Operation::State::kQueued) {
     update_flow(flow, now);
+    flow.get_queue(operation.traffic_class).record_failure(operation, outcome == Outcome::kCancelled, now);
     remove_queued(flow, operation);
     operation.state = Operation::State::kFinished;
     record_change(flow);
@@ -524,7 +439,7 @@ SequencerReport SequencerClient::make_report(TimePoint now) {
   for (Flow* flow : changed_) {
     if (flow->sent_sequence == 0) flow->sent_sequence = sequence_;
     const auto count = static_cast<std::int64_t>(flow->status.queued_count);
-    const Operation* first = flow->queue.operations.get_first();
+    const Operation* first = flow->queue.get_first();
     FlowReport& entry = report.flows.emplace_back(FlowReport{
         .tenant = flow->tenant,
         .waiting_count =
@@ -622,7 +537,7 @@ void SequencerClient::accept_grant(const FlowGrant& grant, TimePoint now) {
   flow.received = grant.granted;
   if (count > 0) record_change(flow);
   if (flow.classes) accept_class_grants(flow, grant, {count, reserved_count}, now);
-  for (std::uint32_t index = 0; index < count && flow.queue.operations.get_first() != nullptr; ++index)
+  for (std::uint32_t index = 0; index < count && flow.queue.get_first() != nullptr; ++index)
     release_granted(flow, 0, index < reserved_count, grant, now);
 
   const double unreported = to_double(flow.service.total) - to_double(grant.service.total);

@@ -1,5 +1,7 @@
 #include "scheduling/resources/tenant_budget.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 namespace tierq {
@@ -9,6 +11,9 @@ constexpr std::uint64_t kHeldPerFreeAmount = 3;
 constexpr std::uint64_t kFreePerOptionalAmount = 4;
 constexpr std::uint64_t kGuaranteeDivisor = 4;
 constexpr std::uint64_t kFirstGrantDivisor = 8;
+
+// How long a failed wait reverses the order of its queue.
+constexpr Duration kReversalDuration = 10s;
 
 }  // namespace
 
@@ -102,14 +107,20 @@ Result<TenantBudget::Grant> TenantBudget::acquire_grant_or_refuse(TenantId tenan
   return status;
 }
 
-Task<Result<TenantBudget::Grant>> TenantBudget::acquire_grant(TenantId tenant, std::uint64_t amount,
-                                                              TimePoint deadline) {
+Task<Result<TenantBudget::Grant>> TenantBudget::acquire_grant(TenantId tenant, std::uint64_t amount, TimePoint deadline,
+                                                              bool is_new_request) {
   if (Grant grant = try_acquire_grant(tenant, amount)) co_return grant;
-  Waiter waiter{{}, amount, Signal(runtime_), {}};
+  Waiter waiter{{}, amount, Signal(runtime_), {}, runtime_.now(), is_new_request};
   auto queue = std::ranges::find(queues_, tenant, &Queue::tenant);
   if (queue == queues_.end()) queue = queues_.insert(queue, Queue{tenant});
   if (queue->waiters.empty()) queue->report_time = runtime_.now();
   queue->waiters.push_back(waiter);
+  const absl::Cleanup record_failure = [&] {
+    if (!waiter.is_linked() || !is_new_request) return;
+    Queue& own_queue = *std::ranges::find(queues_, tenant, &Queue::tenant);
+    own_queue.failure_time = runtime_.now();
+    own_queue.failed_wait = runtime_.now() - waiter.start_time;
+  };
 
   // Wakes in between, so that a long wait is reported while it lasts.
   constexpr Duration kReportInterval = 500ms;
@@ -119,6 +130,14 @@ Task<Result<TenantBudget::Grant>> TenantBudget::acquire_grant(TenantId tenant, s
     if (!waiter.grant) report_wait(*std::ranges::find(queues_, tenant, &Queue::tenant));
   }
   co_return std::move(waiter.grant);
+}
+
+// A request that has waited clearly longer than the failed one has a longer timeout, and keeps its position.
+TenantBudget::Waiter& TenantBudget::select_waiter(Queue& queue) const {
+  Waiter& oldest = queue.waiters.front();
+  const bool is_late = oldest.is_new_request && queue.failure_time > runtime_.now() - kReversalDuration &&
+                       runtime_.now() - oldest.start_time <= queue.failed_wait * 5 / 4;
+  return is_late ? queue.waiters.back() : oldest;
 }
 
 void TenantBudget::report_wait(Queue& queue) {
@@ -132,12 +151,12 @@ void TenantBudget::release_amount(TenantId tenant, std::uint64_t amount) {
     std::erase_if(queues_, [](const Queue& queue) { return queue.waiters.empty(); });
     auto next = queues_.end();
     for (auto queue = queues_.begin(); queue != queues_.end(); ++queue) {
-      if (!can_grant(queue->tenant, queue->waiters.front().amount)) continue;
+      if (!can_grant(queue->tenant, select_waiter(*queue).amount)) continue;
       if (next == queues_.end() || get_held_amount(queue->tenant) < get_held_amount(next->tenant)) next = queue;
     }
     if (next == queues_.end()) return;
-    Waiter& waiter = next->waiters.front();
-    next->waiters.pop_front();
+    Waiter& waiter = select_waiter(*next);
+    waiter.unlink();
     waiter.grant = make_grant(next->tenant, waiter.amount);
     waiter.signal.notify();
     report_wait(*next);

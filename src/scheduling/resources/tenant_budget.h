@@ -60,7 +60,9 @@ class TenantBudget {
   Result<Grant> acquire_grant_or_refuse(TenantId tenant, std::uint64_t amount);
 
   // Fails as busy at `deadline`. A tenant's requests are served in order, and the smallest holder first.
-  Task<Result<Grant>> acquire_grant(TenantId tenant, std::uint64_t amount, TimePoint deadline);
+  // While waits with `is_new_request` expire or are cancelled, the newest goes first: the oldest could not finish.
+  Task<Result<Grant>> acquire_grant(TenantId tenant, std::uint64_t amount, TimePoint deadline,
+                                    bool is_new_request = false);
 
   [[nodiscard]] std::uint64_t get_used_amount() const { return used_amount_; }
 
@@ -73,12 +75,16 @@ class TenantBudget {
     std::uint64_t amount;
     Signal signal;
     Grant grant;
+    TimePoint start_time;
+    bool is_new_request;
   };
 
   struct Queue {
     TenantId tenant;
     TimePoint report_time;
     List<Waiter> waiters;
+    TimePoint failure_time = TimePoint::min();  // When a new request last left without a grant.
+    Duration failed_wait{};                     // How long it had waited.
   };
 
   [[nodiscard]] std::uint64_t get_held_amount(TenantId tenant) const;
@@ -91,6 +97,7 @@ class TenantBudget {
   bool can_grant(TenantId tenant, std::uint64_t amount);
   Grant make_grant(TenantId tenant, std::uint64_t amount);
   void release_amount(TenantId tenant, std::uint64_t amount);
+  Waiter& select_waiter(Queue& queue) const;
   void report_wait(Queue& queue);
 
   Runtime& runtime_;

@@ -51,7 +51,8 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
   ~StripeTicket() override {
     using enum qos::SequencerClient::Outcome;
 
-    const auto failure = has_io_ ? kFailed : kUnused;
+    const auto unused = state == State::kQueued && !is_refused ? kCancelled : kUnused;
+    const auto failure = has_io_ ? kFailed : unused;
     link_.get_client().finish_operation(*this, is_completed_ ? kCompleted : failure, now());
     admission_.dequeue_operations(link_);
   }
@@ -76,7 +77,8 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
 
   void record_superseded() override { admission_.window_.record_shared_write(price); }
 
-  void correct_price(Cost true_price) override {
+  void correct_price(Cost true_price, bool is_transfer) override {
+    has_more_stripes = is_transfer;
     if (const auto entry = admission_.tenants_.find(tenant); entry != admission_.tenants_.end()) {
       Cost& estimated_price = entry->second.get_estimated_price(traffic_class);
       estimated_price += (true_price - estimated_price) / 8;
@@ -115,11 +117,9 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
     const TimePoint start_time = now();
     if (state == State::kQueued) {
       admission_.dequeue_operations(link_);
-      const TimePoint refusal_time = admission_.get_refusal_time({.deadline = deadline});
-      while (state == State::kQueued) {
-        if (!co_await signal.wait_until(refusal_time) && state == State::kQueued)
-          co_return make_throttled_status(tenant, "the request was not admitted in time for its deadline", {});
-      }
+      co_await wait_for_release(admission_.get_refusal_time({.deadline = deadline}));
+      if (is_refused)
+        co_return make_throttled_status(tenant, "the request was not admitted in time for its deadline", {});
       record_wait(WaitCause::kLimit, start_time);
       if (state == State::kFinished) co_return make_unknown_tenant_status(tenant);
     }
@@ -155,6 +155,13 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
 
   std::shared_ptr<void> defer_reply() override { return admission_.limit_shares_.defer_reply(tenant); }
 
+  // Sets `is_refused` if the ticket is still queued at `refusal_time`, or when its client is about to cancel it.
+  Task<> wait_for_release(TimePoint refusal_time) {
+    refusal_time = std::min(refusal_time, link_.get_client().select_refusal_time(*this, now()));
+    while (state == State::kQueued && !is_refused)
+      is_refused = !co_await signal.wait_until(refusal_time) && state == State::kQueued;
+  }
+
   // Whether it passes its tenant's other classes while they wait for limit share.
   [[nodiscard]] bool overtakes() const {
     return feedback.has_priority && !link_.get_client().get_class_statuses(tenant).empty();
@@ -176,6 +183,7 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
 
   RequestWait* request_wait = nullptr;
   TimePoint request_deadline;  // `expiry` is earlier by the time for a commit.
+  bool is_refused = false;
   Signal signal;
   share::RateLimitClient::PendingRequest pending_request;
 
@@ -428,6 +436,10 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
   ticket->is_price_estimated = request.is_price_estimated;
   ticket->is_requeued = request.is_requeued;
   ticket->is_overtaking = request.is_overtaking;
+  ticket->is_transfer_start = request.is_transfer_start;
+  ticket->has_more_stripes = request.has_more_stripes;
+  ticket->request_time = request.request_time;
+  ticket->client_deadline = request.client_deadline;
   ticket->traffic_class = request.traffic_class;
   ticket->request_wait = request.wait;
   ticket->request_deadline = request.deadline;
@@ -447,7 +459,7 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
     link.report_arrival(tenant, !classes.empty() && classes[ticket->traffic_class].queued_count == 1);
     update_stopwatch(/*lacks_limit_share=*/false);
     const TimePoint start_time = runtime_.now();
-    co_await ticket->signal.wait_until(refusal_time);
+    co_await ticket->wait_for_release(refusal_time);
     if (request.wait != nullptr) ticket->record_wait(ticket->find_queue_cause(), start_time);
   }
 
@@ -480,7 +492,7 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
   if (is_admitted) co_return std::unique_ptr<Ticket>(std::move(ticket));
   ticket.reset();
   // The wait has already paced this client.
-  if (!request.is_continuation)
+  if (!request.is_continuation || request.is_transfer_start)
     co_return make_throttled_status(tenant, "the request was not admitted in time for its deadline", {});
   // An early failure would make the client abandon the stripes that are still in flight.
   co_await sleep_until(runtime_, request.deadline);

@@ -34,7 +34,11 @@ Task<T> TenantStore::run_operation(Operation operation, bool priced_on_success) 
                          .preload = options_.preload,
                          .must_wait = must_wait(),
                          .is_transfer_start = is_transfer_part_ && !charged_,
+                         .is_charged = charged_,
+                         // A step such as a part's pointer must not wait for the stripes of many newer requests.
+                         .is_requeued = charged_ && has_long_queue(),
                          .max_deadline = options_.deadline,
+                         .request_time = request_time_,
                          .cancellation = cancellation_,
                          // The later stripes of a read are sent as they arrive.
                          .reply_hold = charged_ && !priced_on_success ? nullptr : reply_hold_,
@@ -105,7 +109,7 @@ Task<Status> TenantStore::reserve_buffer(std::uint64_t data_size) {
   if (try_reserve_buffer(data_size)) co_return absl::OkStatus();
   const TimePoint start_time = runtime_.now();
   Result<TenantBudget::Grant> grant = co_await objects_.get_resources().buffers.acquire_grant(
-      buffer_account_, get_buffer_size(data_size), make_deadline());
+      buffer_account_, get_buffer_size(data_size), make_deadline(), /*is_new_request=*/true);
   if (wait_ != nullptr) wait_->record_wait(WaitCause::kMemory, start_time, runtime_.now());
   if (!grant.ok()) co_return charged_ ? convert_busy_to_unavailable(grant.status()) : grant.status();
   buffer_ = std::move(*grant);

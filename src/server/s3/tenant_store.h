@@ -212,6 +212,7 @@ class TenantStore {
   RequestOptions options_;
   std::optional<UnconfirmedKeys> unconfirmed_keys_;
   std::vector<StripeTime> stripe_times_;
+  TimePoint request_time_ = runtime_.now();
   TimePoint first_charge_deadline_ = kNever;
   bool charged_ = false;
   bool must_wait_ = false;

@@ -271,7 +271,7 @@ TEST_F(AdmissionQueueTest, AReplyThatTheLimitFailsIsRefunded) {
         get_admission().admit_request({.tenant = kFirst, .price = 1ms, .deadline = get_deadline()}));
   };
   std::unique_ptr<Ticket> ticket = admit_request().value();
-  ticket->correct_price(1s);  // The limit takes minutes to pay for it.
+  ticket->correct_price(1s, /*has_more_stripes=*/false);  // The limit takes minutes to pay for it.
   // A gateway has no limit share before its first claim.
   const TimePoint now = cluster.get_process(cluster.get_gateway_host(0)).now();
   EXPECT_FALSE(cluster.get_simulator().run_task(ticket->confirm_completion(now)).ok());

@@ -1,4 +1,7 @@
+#include <absl/strings/match.h>
 #include <gmock/gmock.h>
+
+#include <functional>
 
 #include "bench/sim_cluster/sim_cluster.h"
 #include "control/placement/price.h"
@@ -154,6 +157,40 @@ class S3ClientTest : public testing::Test {
     }
   }
 
+  Task<> record_call(Tenant tenant, Call call) {
+    const TimePoint start_time = runtime_.now();
+    Reply reply = co_await send_call(std::move(tenant), std::move(call));
+    outcomes_.emplace_back(std::move(reply), runtime_.now() - start_time);
+  }
+
+  // Sends `make_call(number)` at twice the limit of `policy` for `duration`, whatever the replies. In each 10 s but the
+  // first, whole requests must complete at the reserved rate. A whole response has `body_size` bytes. `outcomes_` keeps
+  // the last 10 s.
+  void expect_reservation_at_twice_the_limit(const Tenant& tenant, const TenantPolicy& policy, Duration duration,
+                                             std::uint64_t body_size, const std::function<Call(int)>& make_call) {
+    const double start_units = get_charged_units();
+    ASSERT_EQ(run_call(tenant, make_call(1)).status / 100, 2);
+    const double price = get_charged_units() - start_units;
+    const Duration interval = from_seconds(price / (2 * policy.limit.value_or(0)));
+    int number = 1;
+    for (Duration time{}; time < duration; time += 10s) {
+      outcomes_.clear();
+      for (const TimePoint end = runtime_.now() + 10s; runtime_.now() < end; simulator_.run_for(interval))
+        tasks_.spawn(record_call(tenant, make_call(++number)));
+      const auto success_count = std::ranges::count_if(outcomes_, [&](const auto& outcome) {
+        return outcome.first.status / 100 == 2 && outcome.first.body_size == body_size;
+      });
+      if (time > 0s) EXPECT_GE(static_cast<double>(success_count) * price, 10 * policy.reservation) << to_seconds(time);
+    }
+    tasks_.cancel_all();
+  }
+
+  [[nodiscard]] double get_refused_fraction() const {
+    const auto count = std::ranges::count_if(
+        outcomes_, [](const auto& outcome) { return absl::StrContains(outcome.first.text, "SlowDown"); });
+    return static_cast<double>(count) / static_cast<double>(outcomes_.size());
+  }
+
   // Writes the object "file" by a multipart upload with one part.
   void upload_one_part(const Tenant& tenant, std::uint64_t size) {
     const std::string id = find_between(run_call(tenant, {"POST", "/bucket/file?uploads="}).text, "<UploadId>", "<");
@@ -306,6 +343,76 @@ TEST_F(S3ClientTest, RequestsWithAnExactPriceDoNotStarveMultipartGets) {
   simulator_.run_for(60s);
   // The whole limit pays for 28 GETs.
   EXPECT_GE(std::ranges::count_if(outcomes_, [](const auto& outcome) { return outcome.first.status == 200; }), 18);
+}
+
+const TenantPolicy kThrottledPolicy{.reservation = 100, .limit = 125};
+
+// A part's pointer follows its data.
+TEST_F(S3ClientTest, PartsAboveTheLimitCompleteAtTheReservedRate) {
+  for (const bool is_announced : {true, false}) {
+    const Tenant tenant = add_tenant(is_announced ? "announced" : "unannounced", kThrottledPolicy);
+    const std::string id = find_between(run_call(tenant, {"POST", "/bucket/file?uploads="}).text, "<UploadId>", "<");
+    expect_reservation_at_twice_the_limit(tenant, kThrottledPolicy, is_announced ? 30s : 110s, 0, [&](int number) {
+      Call call{"PUT", fmt::format("/bucket/file?partNumber={}&uploadId={}", number, id), 1};
+      call.fields = {{"x-tierq-modeled-size", std::to_string(kMiB)}};
+      if (is_announced) call.fields.emplace("x-tierq-timeout-ms", "5000");
+      return call;
+    });
+    EXPECT_GT(get_refused_fraction(), 0.4);
+  }
+}
+
+TEST_F(S3ClientTest, RangesAboveTheLimitCompleteAtTheReservedRate) {
+  constexpr std::uint64_t kSize = 4 * kMiB;
+  const Tenant tenant = add_tenant("limited", kThrottledPolicy, 2 * kSize);
+  upload_one_part(tenant, kSize);
+  for (const auto& [target, offset] :
+       {std::pair{"/bucket/large", 0UL}, {"/bucket/large", kSize}, {"/bucket/file", 0}}) {
+    SCOPED_TRACE(fmt::format("{} at offset {}", target, offset));
+    const Fields fields{{"range", fmt::format("bytes={}-{}", offset, offset + kSize - 1)},
+                        {"x-tierq-timeout-ms", "5000"}};
+    expect_reservation_at_twice_the_limit(tenant, kThrottledPolicy, 30s, kSize,
+                                          [&](int /*number*/) { return Call{"GET", target, 0, fields}; });
+    EXPECT_GT(get_refused_fraction(), 0.4);
+  }
+}
+
+TEST_F(S3ClientTest, WholeMultipartObjectsAboveTheLimitCompleteAtTheReservedRate) {
+  constexpr std::uint64_t kSize = 12 * kMiB;
+  const Tenant tenant = add_tenant("limited", kThrottledPolicy);
+  upload_one_part(tenant, kSize);
+  expect_reservation_at_twice_the_limit(tenant, kThrottledPolicy, 30s, kSize, [](int /*number*/) {
+    return Call{"GET", "/bucket/file", 0, {{"x-tierq-timeout-ms", "8000"}}};
+  });
+  EXPECT_GT(get_refused_fraction(), 0.4);
+}
+
+// The gateway has buffers for a dozen of these uploads, so they wait for memory before they wait for admission.
+TEST_F(S3ClientTest, UploadsThatWaitForMemoryCompleteAtTheReservedRate) {
+  const TenantPolicy policy{.reservation = 240, .limit = 300};
+  for (const bool is_announced : {true, false}) {
+    const Tenant tenant = add_tenant(is_announced ? "announced" : "unannounced", policy);
+    expect_reservation_at_twice_the_limit(tenant, policy, 30s, 0, [&](int number) {
+      Call call{
+          .method = "PUT", .target = fmt::format("/bucket/{}", number % 50), .body_size = 3 * kMiB, .timeout = 5s};
+      if (is_announced) call.fields.emplace("x-tierq-timeout-ms", "4900");
+      return call;
+    });
+  }
+}
+
+// The interrupted parts look like those of a client with a short timeout.
+TEST_F(S3ClientTest, AnInterruptedUploadDoesNotFailTheNextOne) {
+  const Tenant tenant = add_tenant("limited", {.limit = 12});
+  const std::string id = find_between(run_call(tenant, {"POST", "/bucket/file?uploads="}).text, "<UploadId>", "<");
+  std::vector<Call> uploads;
+  for (int number = 1; number <= 15; ++number)
+    uploads.push_back({"PUT", fmt::format("/bucket/file?partNumber={}&uploadId={}", number, id), 4 * kMiB});
+  for (const Call& call : std::span(uploads).first(kPartConcurrency)) tasks_.spawn(record_call(tenant, call));
+  simulator_.run_for(8s);
+  tasks_.cancel_all();
+  for (const Reply& reply : simulator_.run_task(send_calls(tenant, uploads, kPartConcurrency)))
+    EXPECT_EQ(reply.status, 200) << reply.text;
 }
 
 TEST_F(S3ClientTest, ChargesNothingForClientsThatHaveGone) {

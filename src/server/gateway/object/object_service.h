@@ -67,6 +67,9 @@ struct RequestContext {
   // With `must_wait`: nothing bounds the number of such requests, so a much longer queue refuses this one.
   bool is_transfer_start = false;
 
+  // With `must_wait`: an earlier operation of the client's request has been charged.
+  bool is_charged = false;
+
   // With `must_wait`: the request has waited for admission already, so its first stripe does not wait at the tail.
   bool is_requeued = false;
 
@@ -74,7 +77,10 @@ struct RequestContext {
   bool is_overtaking = false;
 
   // A later stripe's wait for admission does not count toward its deadline, but never extends it beyond this one.
+  // It is `kNever` for a client that has announced no deadline.
   TimePoint max_deadline = TimePoint::min();
+
+  TimePoint request_time = kNever;  // When the client's request arrived, if it has several operations.
 
   ReadIntent read_intent = ReadIntent::kAnyData;
 

@@ -176,8 +176,9 @@ Task<Result<std::unique_ptr<ObjectWriter>>> ObjectStore::create_object(RequestCo
   if (quotas_.has_recent_ledger()) {
     if (Status status = quotas_.check_quota(context); !status.ok()) co_return status;
   }
-  const Result<Requester> requester = accept_request(context, key, OperationKind::kWrite);
+  Result<Requester> requester = accept_request(context, key, OperationKind::kWrite);
   if (!requester.ok()) co_return requester.status();
+  requester->has_more_stripes = layout.get_stripe_count() > 1;
   Result<std::unique_ptr<StripeWriter>> head =
       co_await stripes_->create_stripe(*requester, key, get_tail_stripe_layout(layout, 0));
   if (context.unconfirmed_keys && head.ok()) {

@@ -81,7 +81,11 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::acquire_ticket(const Requester& 
        .is_overtaking = is_first_wait && requester.context.is_overtaking,
        .traffic_class = requester.context.traffic_class,
        .wait = requester.context.wait,
-       .commit_time = step.commit_time});
+       .commit_time = step.commit_time,
+       .is_transfer_start = is_first_wait && !requester.context.is_charged,
+       .has_more_stripes = step.has_more_stripes,
+       .request_time = requester.context.request_time,
+       .client_deadline = std::max(requester.context.max_deadline, step.deadline)});
   if (is_first_wait && absl::IsDeadlineExceeded(ticket.status())) {
     ticket = make_busy_status("the tenant is throttled: the request was not admitted in time for its deadline", 10ms);
   }
@@ -203,7 +207,7 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_read(const Requester& requ
                                                            std::unique_ptr<Ticket> lookup_ticket) const {
   Result<std::unique_ptr<Ticket>> ticket = std::move(lookup_ticket);
   if (*ticket) {
-    (*ticket)->correct_price(step.price);
+    (*ticket)->correct_price(step.price, step.has_more_stripes);
     (*ticket)->probe.set_price(step.price);
     if (Status status = co_await (*ticket)->resume_request(step.deadline); !status.ok()) co_return status;
     if ((*ticket)->is_reserved()) cpu.record_reserved_work(get_class_account(requester), get_data_cpu_cost(step));

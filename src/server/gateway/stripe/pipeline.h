@@ -24,15 +24,17 @@ struct Requester {
   IoClass io_class = IoClass::kSilver;
   OperationKind kind = OperationKind::kMetadata;
   TimePoint start_time;
+  bool has_more_stripes = false;  // Of a write: the object has tail stripes.
 };
 
 // One stripe of a request, or its one access to version records.
 struct RequestStep {
   Cost price{};
   TimePoint deadline;
-  std::uint64_t byte_count = 0;  // Real, not modeled.
-  bool is_continuation = false;  // An earlier step of the request has been admitted, so this one is never refused.
-  Duration commit_time{};        // As in `AdmissionRequest`.
+  std::uint64_t byte_count = 0;   // Real, not modeled.
+  bool is_continuation = false;   // An earlier step of the request has been admitted, so this one is never refused.
+  Duration commit_time{};         // As in `AdmissionRequest`.
+  bool has_more_stripes = false;  // It is the first stripe of several.
 };
 
 // The stages that every request of a gateway passes through. A request is admitted, and gets its turn at the CPU,

@@ -54,6 +54,7 @@ Task<Result<Bytes>> StripeReader::read_slice(std::uint32_t stripe, std::optional
                    std::exchange(has_started_, true)};
   std::optional<ReadOrder::Position> position;
   if (!order_ && layout.get_stripe_count() > 1) order_.emplace();
+  step.has_more_stripes = order_.has_value();
   if (order_) position.emplace(*order_, pipeline_.runtime);
   auto ticket = co_await (step.is_continuation ? pipeline_.admit_continuation(requester_, step)
                                                : pipeline_.admit_read(requester_, step, std::move(lookup_ticket_)));

@@ -99,6 +99,7 @@ Task<Result<std::unique_ptr<StripeWriter>>> StripeStore::create_stripe(Requester
   const RequestContext& context = requester.context;
   const DiskProfile profile = pipeline_.get_profile();
   RequestStep step{get_write_price(profile, layout, 0), context.deadline, layout.size};
+  step.has_more_stripes = requester.has_more_stripes;
   step.commit_time = pipeline_.get_commit_time(context.deadline - requester.start_time);
   Result<std::unique_ptr<Ticket>> ticket = nullptr;
   if (!context.is_charge_exempt) ticket = co_await pipeline_.admit_write(requester, step, key);

@@ -71,6 +71,8 @@ Task<Status> ObjectStream::read_beginning(Bytes key, RangeSelector select_range)
   range_ = *range;
   next_offset_ = range_.begin;
   if (metadata_.part_count > 0) {
+    // The admission thus knows that the manifest begins a transfer.
+    if (range_.get_size() > kStripeSize) reader_->set_read_order(ReadOrder());
     const Result<Bytes> data = co_await store_.read_stripe(reader_, 0);
     if (!data.ok()) co_return data.status();
     Result<Manifest> manifest = decode_stored<Manifest>(*data);

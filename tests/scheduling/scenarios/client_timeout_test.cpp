@@ -1,0 +1,74 @@
+// A throttled tenant whose clients ask for over twice its rate, and give up.
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <ostream>
+
+#include "scheduling/scenarios/simulated_run.h"
+
+namespace tierq {
+namespace {
+
+constexpr double kReservation = 400;
+constexpr std::string_view kNative = "protocol = \"native\"";
+constexpr std::string_view kS3 = "protocol = \"s3\"";
+constexpr std::string_view kUnannounced = "protocol = \"s3\"\nannounce_timeouts = false";
+
+struct ClientCase {
+  std::string_view name;
+  std::string_view cluster_keys;
+  int read_fraction = 1;
+  std::string_view size;
+  std::string_view timeout;
+};
+
+std::ostream& operator<<(std::ostream& stream, const ClientCase& client) { return stream << client.name; }
+
+class ClientTimeoutTest : public testing::TestWithParam<ClientCase> {};
+
+INSTANTIATE_TEST_SUITE_P(Client, ClientTimeoutTest,
+                         testing::Values(ClientCase{"UnannouncedSmallGets", kUnannounced, 1, "4KiB", "3s"},
+                                         ClientCase{"UnannouncedSmallPuts", kUnannounced, 0, "4KiB", "1s"},
+                                         ClientCase{"UnannouncedStripePuts", kUnannounced, 0, "512KiB", "6s"},
+                                         ClientCase{"UnannouncedLargeGets", kUnannounced, 1, "16MiB", "4s"},
+                                         ClientCase{"UnannouncedLargePuts", kUnannounced, 0, "6MiB", "5s"},
+                                         ClientCase{"S3LargeGets", kS3, 1, "16MiB", "5s"},
+                                         ClientCase{"S3LargePuts", kS3, 0, "12MiB", "4s"},
+                                         ClientCase{"NativeLargeGets", kNative, 1, "16MiB", "5s"},
+                                         ClientCase{"NativeLargePuts", kNative, 0, "12MiB", "8s"}),
+                         testing::PrintToStringParamName());
+
+// The checker of the promise also counts the stripes of requests that fail, which are of no use to the client.
+TEST_P(ClientTimeoutTest, WholeRequestsCompleteAtTheReservedRateAndTheExcessIsRefused) {
+  const ClientCase& client = GetParam();
+  const SimulatedRun run(make_scenario("30s",
+                                       fmt::format(R"([[tenants]]
+name = "throttled"
+reservation = {}
+limit = 560
+load = 1300
+read_fraction = {}
+sizes = {{ "{}" = 1 }}
+keys = 100
+key_skew = 0
+retry = "none"
+timeout = "{}"
+)",
+                                                   kReservation, client.read_fraction, client.size, client.timeout),
+                                       client.cluster_keys));
+  double min_rate = run.get_completed_rate("throttled", {2s, 12s});
+  for (Duration begin = 3s; begin <= 20s; begin += 1s)
+    min_rate = std::min(min_rate, run.get_completed_rate("throttled", {begin, begin + 10s}));
+  EXPECT_GE(min_rate, kReservation);
+
+  const std::vector<history::Attempt> attempts = run.list_attempts("throttled");
+  const auto busy_count = std::ranges::count_if(attempts, &history::Attempt::is_busy);
+  const auto error_count = std::ranges::count_if(attempts, [](const history::Attempt& attempt) {
+    return attempt.outcome == history::Outcome::kError || attempt.outcome == history::Outcome::kTimeout;
+  });
+  EXPECT_GT(busy_count, error_count);
+}
+
+}  // namespace
+}  // namespace tierq
