@@ -7,6 +7,7 @@
 #include "control/client/clock_monitor.h"
 #include "control/client/cluster_access.h"
 #include "control/client/late_node_table.h"
+#include "control/client/node_wall_clock.h"
 #include "control/client/retry_budget.h"
 #include "control/placement/cluster_map.h"
 #include "net/rpc/client.h"
@@ -90,6 +91,7 @@ class MapClient {
   [[nodiscard]] std::uint64_t get_incarnation_id() const;
 
   [[nodiscard]] rpc::Client& get_client() const { return client_; }
+  NodeWallClock& get_node_wall_clock() { return node_wall_clock_; }
   RetryBudget& get_retry_budget() { return retry_budget_; }
   LateNodeTable& get_late_nodes() { return late_nodes_; }
   [[nodiscard]] ControllerLink& get_controller_link() const;
@@ -118,6 +120,7 @@ class MapClient {
   RetryBudget retry_budget_;
   LateNodeTable late_nodes_;
   ClockMonitor clock_monitor_;
+  NodeWallClock node_wall_clock_;
   TimePoint stall_time_ = TimePoint::min();
   TimePoint lease_expiry_ = TimePoint::min();
   TimePoint predecessor_lease_expiry_ = TimePoint::min();

@@ -33,7 +33,7 @@ struct StoredContent {
 // One authenticated request, with the steps that several operations share.
 struct Operation {
   [[nodiscard]] const ObjectName& get_name() const { return request.get_name(); }
-  [[nodiscard]] Duration get_timestamp() const { return store.get_runtime().get_wall_time().time_since_epoch(); }
+  [[nodiscard]] Duration get_timestamp() const { return store.get_timestamp(); }
 
   Task<Status> check_bucket() { return buckets.check_bucket(store, get_name().bucket); }
 

@@ -53,6 +53,13 @@ class TenantStore {
     return objects_.get_abandonment_epoch(tenant_, key);
   }
   [[nodiscard]] bool is_usage_uncertain() const { return objects_.is_usage_uncertain(tenant_); }
+
+  // The time since the Unix epoch that dates objects and evaluates lifecycle rules. After a lookup, no single wall
+  // clock decides it.
+  [[nodiscard]] Duration get_timestamp() const {
+    return objects_.correct_wall_time(runtime_.get_wall_time().time_since_epoch());
+  }
+
   UniqueId generate_id();
 
   void set_options(const RequestOptions& options) { options_ = options; }

@@ -75,6 +75,7 @@ struct ReadRecord {
 
     bool lacks_lease = false;           // The group may have gone on without the member. See `get_read_reply_count`.
     std::optional<Duration> node_time;  // For `MapClient::record_node_time`.
+    std::optional<Duration> wall_time;  // For `NodeWallClock`.
   };
 
   Bytes key;

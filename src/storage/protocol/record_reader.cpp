@@ -129,6 +129,8 @@ class LookupRound {
     if (reply_count_++ == 0) first_reply_time_ = runtime_.now();
     last_reply_time_ = runtime_.get_recent_time();
     maps_.record_node_time(nodes_[index], reply->node_time);
+    if (const std::optional<Duration> wall_time = reply->wall_time)
+      maps_.get_node_wall_clock().record_sample(nodes_[index], *wall_time, creation_time_, last_reply_time_);
     unleased_count_ += reply->lacks_lease || !trusted_[index] ? 1 : 0;
     shards_[index] = reply->shard;
     members_without_space_[index] = reply->refuses_new_keys;
@@ -452,6 +454,7 @@ class LookupRound {
   CpuDelay cpu_delay_;
   std::size_t reply_count_ = 0;
   std::size_t unleased_count_ = 0;
+  TimePoint creation_time_ = runtime_.get_recent_time();
   TimePoint first_reply_time_;
   TimePoint last_reply_time_;
   TimePoint next_check_time_ = TimePoint::min();

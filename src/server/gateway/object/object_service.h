@@ -216,6 +216,10 @@ class ObjectService {
   // Whether values may be stored that version 0.7.0 cannot read.
   [[nodiscard]] virtual bool is_upgrade_finalized() const = 0;
 
+  // Takes this gateway's wall time since the Unix epoch, and replaces it if the nodes' clocks disagree. Call after a
+  // lookup.
+  [[nodiscard]] virtual Duration correct_wall_time(Duration own_time) const { return own_time; }
+
   // `Group::abandonment_epoch` of the group of `key`.
   [[nodiscard]] virtual Epoch get_abandonment_epoch(TenantId /*tenant*/, std::string_view /*key*/) const { return 0; }
 

@@ -72,6 +72,7 @@ void RecordService::answer_lookup(const ReadRecord& request, const KeyLocation& 
   reply.cpu_delay = {.queue_wait = queue_wait, .lateness = node_.runtime.get_loop_meter().get_lateness()};
   reply.lacks_lease = node_.maps.lacks_lease(now);
   reply.node_time = now.time_since_epoch();
+  reply.wall_time = node_.runtime.get_wall_time().time_since_epoch();
   responder.send_reply(reply);
 }
 

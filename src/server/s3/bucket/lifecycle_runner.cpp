@@ -20,7 +20,7 @@ constexpr Duration kPageRetryDelay = 5s;
 constexpr int kMaxPageAttemptCount = 6;
 
 // A pass evaluates the rules at the wall time, but that advances at most this many times as fast as a monotonic clock.
-// So a wall clock that jumps ahead expires nothing at once, and the time catches up after an outage.
+// So wall clocks that all jump ahead expire nothing at once, and the time catches up after an outage.
 constexpr int kMaxClockRate = 2;
 
 }  // namespace
@@ -240,11 +240,8 @@ Task<Status> LifecycleRunner::visit_rules(TenantStore& store, Bytes key, Observa
   const Result<bool> has_bucket = co_await check_bucket_current(store, buckets_, *id);
   if (!has_bucket.value_or(false))
     co_return has_bucket.ok() ? absl::NotFoundError("the bucket was deleted") : has_bucket.status();
-  if (!lifecycle->cursor) {
-    lifecycle->rule_time =
-        std::min<Duration>(runtime_.get_wall_time().time_since_epoch(),
-                           lifecycle->rule_time + (kMaxClockRate * (now - observation.rule_time_first_seen)));
-  }
+  if (!lifecycle->cursor) lifecycle->rule_time += kMaxClockRate * (now - observation.rule_time_first_seen);
+  lifecycle->rule_time = std::min(lifecycle->rule_time, store.get_timestamp());
   LifecycleCursor cursor = lifecycle->cursor.value_or(LifecycleCursor());
   Pass pass(*this, store, *id, std::move(*lifecycle), record->version);
   co_return co_await pass.run_steps(std::move(cursor));

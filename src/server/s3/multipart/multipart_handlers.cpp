@@ -167,6 +167,10 @@ Task<Result<Response>> create_multipart_upload(Operation& operation) {
     co_return make_error(kInvalidRequest, "x-amz-checksum-type must be COMPOSITE, or FULL_OBJECT with a CRC");
   }
 
+  // The upload's time becomes the object's date, so it must follow a lookup.
+  if (Status status = co_await operation.buckets.check_bucket(operation.store, operation.get_name().bucket);
+      !status.ok())
+    co_return status;
   const UniqueId id = operation.store.generate_id();
   UploadMetadata metadata{operation.get_timestamp(), std::move(*fields), algorithm, type == "FULL_OBJECT"};
   metadata.requires_pointers = operation.store.has_format4();

@@ -59,9 +59,15 @@ Task<Status> ObjectWrite::commit_write(std::unique_ptr<ObjectWriter> writer, Obj
   set_bucket_creation_time(metadata, bucket_creation_time_);
   // The version of a single stripe was chosen after its data had arrived.
   if (!expected_version_ && metadata.size > kStripeSize) {
-    if (Status status = co_await store.rewrite_if_superseded(key_, writer); !status.ok()) co_return status;
+    const Version first_version = writer->get_version();
+    Status status = co_await store.rewrite_if_superseded(key_, writer);
+    // The date must differ from that of a write which has committed during the rewrite.
+    if (status.ok() && writer->get_version() != first_version)
+      status = (co_await writer->reopen_if_superseded(store.make_deadline())).status();
+    if (!status.ok()) co_return status;
   }
-  set_object_date(metadata, start_time_, writer->get_previous_record(), operation_.get_timestamp());
+  const Duration now = operation_.get_timestamp();
+  set_object_date(metadata, now - (store.get_runtime().now() - start_time_), writer->get_previous_record(), now);
   const Status status = co_await try_commit(*writer, metadata);
   if (!absl::IsAlreadyExists(status) || expected_version_ != Version{}) co_return status;
 

@@ -40,7 +40,7 @@ class ObjectWrite {
 
   Operation& operation_;
   Bytes key_;
-  Duration start_time_ = operation_.get_timestamp();
+  TimePoint start_time_ = operation_.store.get_runtime().now();
   Duration bucket_creation_time_{};  // Tells the bucket from a later one with its name.
   bool has_begun_ = false;
   std::optional<Version> expected_version_;

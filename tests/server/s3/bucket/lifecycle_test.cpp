@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "net/http/text.h"
 #include "server/s3/browser/form_call.h"
 #include "server/s3/race_fixture.h"
@@ -183,18 +181,6 @@ TEST_F(LifecycleTest, OnlyAnUploadHasABoundedLifetime) {
   const Call form = make_v4_form(7 * 24h);
   simulator.run_for(1h);
   EXPECT_EQ(get_outcome(form), "204");
-}
-
-using KnownIssueExpiry = LifecycleTest;
-
-TEST_F(KnownIssueExpiry, AClockThatIsDaysBehindExpiresNoNewObject) {
-  const Call upload = make_presigned_v2_call("PUT", 1h);
-  runtime.set_wall_clock_skew(-3 * 24h);
-  const std::size_t saved_count = run_call(upload).status == 200 ? 1 : 0;
-  runtime.set_wall_clock_skew({});
-  put_rule("", kOneDay);
-  simulator.run_for(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_keys("o"), saved_count), "saved_count");
 }
 
 TEST_F(LifecycleTest, AWallClockThatJumpsAheadExpiresNothing) {

@@ -118,6 +118,20 @@ TEST_F(ReadConditionTest, PutsThatStartTogetherAndEndApartHaveDifferentDates) {
   }
 }
 
+TEST_F(ReadConditionTest, PutsThatAreRewrittenTogetherAndEndApartHaveDifferentDates) {
+  TaskScope calls;
+  calls.spawn(send_slow_put(*this, std::string(2 * kStripeSize, 'a'), 4s));
+  calls.spawn(send_slow_put(*this, std::string(8 * kStripeSize, 'b'), 5s));
+  simulator.run_for(2s);
+  run_call({"PUT", "/bucket/key", "third"});
+  store.get_delay = [](Step step, const Bytes& /*key*/) { return step == Step::kRead ? 1000ms : 1ms; };
+  simulator.run_for(6s);
+  Reply first = run_call({"HEAD", "/bucket/key"});
+  ASSERT_EQ(first.content_length, 2 * kStripeSize);
+  simulator.run_for(10s);
+  EXPECT_EQ(get_outcome({"HEAD", "/bucket/key", "", {{"if-modified-since", first.fields["last-modified"]}}}), "200");
+}
+
 TEST_F(ReadConditionTest, TheDateOfACompletionDoesNotValidateAPutOfTheNextSecond) {
   const auto run_into_next_second = [&] {
     const WallTime now = runtime.get_wall_time();

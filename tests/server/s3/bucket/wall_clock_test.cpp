@@ -1,0 +1,55 @@
+#include "server/s3/cluster_service_fixture.h"
+
+namespace tierq::s3 {
+namespace {
+
+// Calls are signed at the gateway's wall time, so they pass its checks at any skew, as a presigned URL can.
+class WallClockTest : public ClusterServiceTest {
+ protected:
+  void set_gateway_skew(Duration skew) { cluster_->get_gateway_process(0).set_wall_clock_skew(skew); }
+
+  void write_objects() {
+    ASSERT_EQ(run_call({"PUT", "/bucket/plain", "data"}).status, 200);
+    const std::string upload = "uploadId=" + run_call({"POST", "/bucket/parts?uploads="}).get_value("//UploadId");
+    const std::string etag = run_call({"PUT", "/bucket/parts?partNumber=1&" + upload, "data"}).fields["etag"];
+    ASSERT_EQ(run_call({"POST", "/bucket/parts?" + upload, make_completion_body({{1, etag}})}).status, 200);
+  }
+
+  std::size_t count_objects_after_pass() {
+    const Bytes rules =
+        "<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter/><Expiration><Days>1</Days></Expiration></"
+        "Rule></LifecycleConfiguration>";
+    EXPECT_EQ(run_call({"PUT", "/bucket?lifecycle=", rules}).status, 200);
+    cluster_->get_simulator().run_for(5s);
+    return run_call({"GET", "/bucket"}).get_values("//Key").size();
+  }
+
+  void set_node_skew(NodeId node_count, Duration skew) {
+    for (NodeId node = 0; node < node_count; ++node) cluster_->get_node_process(node).set_wall_clock_skew(skew);
+  }
+};
+
+TEST_F(WallClockTest, AGatewayWhoseClockIsDaysBehindDatesObjectsByTheNodesClocks) {
+  set_gateway_skew(-3 * 24h);
+  write_objects();
+  set_gateway_skew(0s);
+  EXPECT_EQ(count_objects_after_pass(), 2);
+}
+
+TEST_F(WallClockTest, AGatewayWhoseClockIsDaysAheadExpiresNothingUntilTheNodesAgree) {
+  write_objects();
+  set_gateway_skew(3 * 24h);
+  EXPECT_EQ(count_objects_after_pass(), 2);
+  set_node_skew(kGroupSize, 3 * 24h);
+  EXPECT_EQ(count_objects_after_pass(), 0);
+}
+
+TEST_F(WallClockTest, TwoNodesWithWrongClocksChangeNothing) {
+  set_node_skew(2, -3 * 24h);
+  write_objects();
+  set_node_skew(2, 3 * 24h);
+  EXPECT_EQ(count_objects_after_pass(), 2);
+}
+
+}  // namespace
+}  // namespace tierq::s3
