@@ -19,4 +19,6 @@ Its checks of releases also knew only "this one" and "an earlier one".
   A state without groups keeps format 1, since it may stand in for the lost etcd of a cluster that is not finalized.
 
 ## Tests
-`FinalizationTest.AClusterOfFormat4AcceptsRelease7UntilItIsFinalized`, and `make test-upgrade`, which now runs against 0.7.0. That script no longer replaces the secrets, which only the upgrade from 0.6.0 needs.
+`FinalizationTest.AClusterOfFormat4AcceptsRelease7UntilItIsFinalized`, and `make test-upgrade`, which runs against 0.6.0 and 0.7.0. I had first dropped 0.6.0 and the replacement of the secrets from it, which the independent check judged weaker.
+
+2098 has two holes in the first version of this change.

@@ -20,6 +20,7 @@ The epoch to compare is that of the record's base, not of its version. Passes st
 ## What remains
 After a restore of the whole cluster from snapshots, the configurations of that time are in effect, like all its other keys. If etcd is restored too, every process has exactly the state that it would have after a power loss at the time of
 the snapshots. After a power loss the configurations must stay in effect, so no rule can disable them in one case and not in the other. Only a step by the operator could, and there is none yet.
+The independent check agreed for an exact restore, but showed that a recovery with a newer backup has evidence that it could use. So this part of J1 is open, not impossible.
 
 ## Cost
 A configuration that was current stops too, until the tenant stores it again, even after an import. The epoch is set only in a finalized cluster.

@@ -7,6 +7,7 @@ which is an ordinary download link, and boto3's default.
 
 What the gateway can do it does: the router accepts `response-*` only for reads of an object, and refuses any parameter that the operation does not have. So the added parameters select no other operation or key.
 Refusing SigV2, or more than one override in it, would break programs that follow the manual.
+The independent check agreed for the defaults. A setting that refuses SigV2 would close it for those who choose it, but that is a feature.
 
 ## An anonymous response after its bucket became private (J16)
 A gateway checks the ACL for the last time, and then writes the response. It can be paused between any check and the write, and so can the packet behind it, for longer than any wait of PutBucketAcl.

@@ -32,4 +32,11 @@ void add_argument_checks(CLI::App& command) {
   for (CLI::App* subcommand : command.get_subcommands({})) add_argument_checks(*subcommand);
 }
 
+void check_attached_values(std::span<char* const> arguments) {
+  for (const std::string argument : arguments) {
+    if (argument.starts_with("--") && argument.find('=') == argument.size() - 1)
+      throw CLI::ValidationError(argument.substr(0, argument.size() - 1), check_not_empty(""));
+  }
+}
+
 }  // namespace tierq::cli

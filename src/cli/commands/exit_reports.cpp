@@ -36,7 +36,7 @@ void install_exit_reports(const char* program_path) {
   (void)std::signal(SIGTERM, SIG_DFL);  // Abseil counts it as a failure.
   // `fmt::print` throws if its write fails, and an exception in a task terminates the process.
   static const std::terminate_handler kDefaultHandler = std::set_terminate([] {
-    if (report_lost_output()) std::_Exit(kExitFailure);
+    if (report_lost_output() || std::ferror(stderr) != 0) std::_Exit(kExitFailure);
     kDefaultHandler();
   });
 }

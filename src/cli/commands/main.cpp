@@ -32,6 +32,7 @@ std::string format_parse_error(const CLI::App* program, const CLI::Error& error)
 
 int run_program(CLI::App& program, int argc, char** argv) {
   try {
+    check_attached_values({argv, argv + argc});
     program.parse(argc, argv);
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();

@@ -185,16 +185,18 @@ Task<Status> AdminClient::set_maintenance(NodeId node, std::optional<Duration> m
       .status();
 }
 
+// A leader of 0.7.0 would finalize its own format, and report success. One may also take over during the call.
 Task<Status> AdminClient::finalize_upgrade() {
-  Status status = (co_await call_leader(control::FinalizeUpgrade{runtime_.get_random().draw_bits()})).status();
-  if (!status.ok() && !absl::IsUnimplemented(status)) co_return status;
-  // A leader of 0.7.0 reports success for its own format.
-  const Result<ClusterStatus> cluster = co_await get_status();
-  if (!cluster.ok()) co_return cluster.status();
-  const UpgradeStatus upgrade = cluster->get_upgrade();
-  if (upgrade.is_finalized) co_return absl::OkStatus();
-  co_return absl::FailedPreconditionError(
-      fmt::format("cannot finalize the upgrade: {}", fmt::join(upgrade.blockers, "; ")));
+  const auto check_leader = [this]() -> Task<Status> {
+    const Result<ClusterStatus> cluster = co_await get_status();
+    if (!cluster.ok() || cluster->get_upgrade().knows_format6) co_return cluster.status();
+    co_return absl::FailedPreconditionError(
+        fmt::format("cannot finalize the upgrade: {}", cluster->get_upgrade().blockers.front()));
+  };
+  Status status = co_await check_leader();
+  if (status.ok())
+    status = (co_await call_leader(control::FinalizeUpgrade{runtime_.get_random().draw_bits()})).status();
+  co_return status.ok() ? co_await check_leader() : status;
 }
 
 Task<Result<Bytes>> AdminClient::fetch_backup() {

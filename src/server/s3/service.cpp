@@ -59,9 +59,10 @@ Task<Status> check_object_acl(Operation& operation, bool is_public) {
       describe_error(operation.access.make_anonymous_identity(operation.identity.tenant_name).status()).code ==
           kAccessDenied.code)
     co_return absl::OkStatus();
-  const auto access = co_await operation.access.find_access(operation.identity.tenant, operation.get_name().bucket,
-                                                            /*is_trusted=*/true, operation.store.make_deadline());
-  if (!access.ok() || (*access)->is_public == is_public) co_return access.status();
+  // Like the check of the bucket itself, it is free, and the request's admission follows.
+  const Result<bool> is_bucket_public =
+      co_await operation.access.check_bucket_public(operation.store, operation.get_name().bucket);
+  if (is_bucket_public.value_or(is_public) == is_public) co_return is_bucket_public.status();
   co_return make_error(kNotImplemented, is_public
                                             ? "objects have no ACLs, so public-read is accepted only in a public bucket"
                                             : "objects have no ACLs, so anyone can read this one in its public bucket. "
@@ -178,8 +179,7 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
   operation.store.set_cancellation(exchange.get_cancellation());
   if (is_part_of_transfer(*request)) operation.store.set_transfer_part();
   if (request->get_head().method == "GET") operation.store.start_read_timeout();
-  if (const auto acl = request->find_field("x-amz-acl");
-      !request->get_name().key.empty() && (acl == kPublicReadAcl || acl == "private")) {
+  if (const auto acl = request->find_field("x-amz-acl"); !request->get_name().key.empty() && acl) {
     if (Status status = co_await check_object_acl(operation, acl == kPublicReadAcl); !status.ok()) co_return status;
   }
   Result<Response> response =

@@ -558,8 +558,9 @@ TEST_F(CliTest, InvalidInputStartsNothing) {
 
 TEST_F(CliTest, RefusesEmptyValuesAndReadsIntegersAsDecimal) {
   for (const char* arguments :
-       {"recover --lost ''", "recover --backup ''", "group abandon '' --accept-data-loss", "disk drain 3 ''",
-        "tenant key add web --bucket ''", "node import old --config file --tenant-id ''"}) {
+       {"recover --lost ''", "recover --backup ''", "tenant key add web --bucket b --prefix= --read-only",
+        "group abandon '' --accept-data-loss", "disk drain 3 ''", "tenant key add web --bucket ''",
+        "node import old --config file --tenant-id ''"}) {
     EXPECT_EQ(run_script(fmt::format("tierq {}", arguments)), 2) << arguments;
     EXPECT_THAT(output, HasSubstr("the value is empty"));
   }

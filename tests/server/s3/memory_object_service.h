@@ -40,8 +40,8 @@ class MemoryObjectService final : public ObjectService {
   [[nodiscard]] bool is_listing_available() const override { return has_all_quorums; }
   [[nodiscard]] bool has_format4() const override { return is_finalized; }
   [[nodiscard]] bool is_upgrade_finalized() const override { return is_finalized; }
-  [[nodiscard]] Epoch get_abandonment_epoch(TenantId /*tenant*/, std::string_view /*key*/) const override {
-    return abandonment_epoch;
+  [[nodiscard]] Epoch get_abandonment_epoch(TenantId /*tenant*/, std::string_view key) const override {
+    return key.starts_with(abandoned_key_prefix) ? abandonment_epoch : 0;
   }
   [[nodiscard]] bool is_usage_uncertain(TenantId /*tenant*/) const override { return has_uncertain_usage; }
   Task<std::vector<OverdueCollection>> take_overdue_collections() override;
@@ -58,7 +58,8 @@ class MemoryObjectService final : public ObjectService {
   std::optional<RequestOutcome> last_outcome;
   bool has_all_quorums = true;
   bool is_finalized = true;
-  Epoch abandonment_epoch = 0;  // Of every group.
+  Epoch abandonment_epoch = 0;  // Of the groups of the keys with the prefix.
+  Bytes abandoned_key_prefix;
   bool has_uncertain_usage = false;
   Duration part_restoration_duration{};  // Of all parts of one object.
   Duration write_timeout = 1h;  // An epoch lasts this long, and is then settled. Change it only in the first epoch.

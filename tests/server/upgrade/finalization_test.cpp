@@ -139,7 +139,11 @@ TEST_F(FinalizationTest, AClusterOfFormat4AcceptsRelease7UntilItIsFinalized) {
   EXPECT_EQ(read_head_format(), 1);
 
   get_simulator().run_for(5s);
-  ASSERT_TRUE(finalize_upgrade().ok());
+  const auto finalize = [&]() -> Task<> { EXPECT_TRUE((co_await cluster_->get_admin().finalize_upgrade()).ok()); };
+  TaskScope tasks;
+  tasks.spawn(finalize());
+  ASSERT_TRUE(get_simulator().run_until([&] { return get_leader().get_map().is_upgrade_finalized(); }, 5s));
+  EXPECT_EQ(read_head_format(), 2);
   get_simulator().run_for(2s);
   EXPECT_EQ(call_as_earlier_release(cluster_->get_node_address(0), ProbeDisks{}), kFinalizedReleaseError);
   EXPECT_EQ(call_as_earlier_release(get_leader().get_address(), control::FindLeader{}), kFinalizedReleaseError);

@@ -1,4 +1,4 @@
-"""Upgrades a cluster of the previous release, returns to that release, upgrades again and finalizes.
+"""Upgrades a cluster of 0.6.0 or 0.7.0, returns to that release, upgrades again and finalizes.
 
 It replaces one process at a time, while clients that never retry write and check objects.
 """
@@ -7,6 +7,7 @@ import argparse
 import contextlib
 import os
 import pathlib
+import re
 import select
 import signal
 import subprocess
@@ -26,7 +27,7 @@ def is_ready(process):
 
 
 class RollingCluster(Cluster):
-    """Restarts the processes of a local cluster with any program, as a service manager would."""
+    """Restarts the processes of a local cluster with any program and secrets, as a service manager would."""
 
     def __init__(self, program, directory):
         super().__init__(program, directory)
@@ -56,6 +57,13 @@ class RollingCluster(Cluster):
         for child in self.children:
             child.wait()
 
+    def set_secrets(self, name, secret, alternate=None):
+        path = self.directory / name / "config.toml"
+        lines = f'secret_file = "../state/{secret}"\n'
+        if alternate:
+            lines += f'alternate_secret_file = "../state/{alternate}"\n'
+        path.write_text(lines + re.sub(r"(?m)^(alternate_)?secret_file = .*\n", "", path.read_text()))
+
     @contextlib.contextmanager
     def replace_process(self, name, program):
         """Stops the process for the duration of the block, and then starts it with `program`."""
@@ -68,10 +76,11 @@ class RollingCluster(Cluster):
             wait_until(self.is_whole, "full redundancy")
         wait_for_requests(self.loads, self.futures)
 
-    def restart_processes(self, names, program):
+    def restart_processes(self, names, program, *secrets):
         for name in names:
             with self.replace_process(name, program):
-                pass
+                if secrets:
+                    self.set_secrets(name, *secrets)
 
     def check_finalization_refused(self, blocker):
         def names_blocker():
@@ -90,9 +99,29 @@ class RollingCluster(Cluster):
         return len(contents)
 
 
+def read_version(program):
+    return subprocess.run([program, "--version"], capture_output=True, text=True, check=True).stdout.split()[-1]
+
+
 def check_failure(command, expected_text):
     result = subprocess.run(command, capture_output=True, text=True, timeout=60)
     assert result.returncode != 0 and expected_text in result.stderr, result
+
+
+def rotate_secrets(cluster, previous_program):
+    """The next restart drops the earlier secret."""
+    state = cluster.directory / "state"
+    (state / "admin-token").unlink()
+    (state / "secret").rename(state / "earlier-secret")
+    for name in cluster.processes:
+        cluster.set_secrets(name, "earlier-secret")
+    for name in ["admin-token", "secret"]:
+        subprocess.run([cluster.program, "secret", "generate", state / name], check=True)
+    for secrets in [("earlier-secret", "secret"), ("secret", "earlier-secret")]:
+        cluster.restart_processes(cluster.processes, previous_program, *secrets)
+    if read_version(previous_program) == "0.6.0":
+        for name in ["controller-0", "node-0", "gateway-0"]:
+            check_failure(cluster.make_command(name, cluster.program), "`tierq secret generate` did not write")
 
 
 def check_refusals_after_finalization(cluster, previous_program):
@@ -123,18 +152,21 @@ def check_long_outages(cluster, previous_program):
 
 def upgrade_cluster(cluster, previous_program):
     names = list(cluster.processes)
-    cluster.check_finalization_refused("runs 0.7.0")
+    version = read_version(previous_program)
+    print("Replacing the secrets", flush=True)
+    rotate_secrets(cluster, previous_program)
+    cluster.check_finalization_refused(f"runs {version}")
     print("Upgrading", flush=True)
-    cluster.restart_processes(names[:names.index("node-9")], cluster.program)
+    cluster.restart_processes(names[:names.index("node-9")], cluster.program, "secret")
     check_long_outages(cluster, previous_program)
-    cluster.restart_processes(names[names.index("node-9"):], cluster.program)
+    cluster.restart_processes(names[names.index("node-9"):], cluster.program, "secret")
     print("Returning to the previous release", flush=True)
     cluster.run_command("tenant", "add", "added")
     cluster.restart_processes(reversed(names), previous_program)
     Cluster(previous_program, cluster.directory).run_command("tenant", "show", "added")
     print("Upgrading again", flush=True)
     cluster.restart_processes(names, cluster.program)
-    for name, blocker in [("node-3", "node 3 at"), ("gateway-1", "a gateway on 127.0.0.1 runs 0.7.0"),
+    for name, blocker in [("node-3", "node 3 at"), ("gateway-1", f"a gateway on 127.0.0.1 runs {version}"),
                           ("controller-2", "controller")]:
         wait_until(lambda: not cluster.run_json_command("status")["upgrade"]["blockers"], "expiry of the blockers")
         cluster.restart_processes([name], previous_program)

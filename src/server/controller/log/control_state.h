@@ -88,11 +88,6 @@ class ControlState final : public LogSink {
   bool apply_entry(std::string_view entry) override;
   bool apply_snapshot(std::string_view snapshot) override;
   void reset_state() override;
-
-  // False for a state without groups. That may stand in for a lost etcd, whose cluster need not be finalized.
-  [[nodiscard]] bool is_upgrade_finalized() const override {
-    return map_.is_upgrade_finalized() && !map_.groups.empty();
-  }
   [[nodiscard]] Bytes encode_snapshot() const;
 
   // kDataLoss once a process has shown a version that this state lacks, until a recovery.

@@ -197,7 +197,6 @@ Task<Status> ReplicatedLog::apply_next_blob() {
 }
 
 Task<bool> ReplicatedLog::commit_head(LogHead head, Transaction transaction) {
-  if (sink_.is_upgrade_finalized()) head.format_version = kFinalizedHeadFormatVersion;
   head.writer_id = writer_id_;
   head.transaction_count = head_.transaction_count + 1;
   const Bytes value = wire::encode(head);
@@ -279,8 +278,9 @@ Task<bool> ReplicatedLog::verify_leadership() {
   co_return stored.ok() && stored->revision == head_revision_;
 }
 
-Task<bool> ReplicatedLog::append_entry(Bytes entry) {
+Task<bool> ReplicatedLog::append_entry(Bytes entry, bool is_finalized) {
   LogHead head = head_;
+  head.format_version = is_finalized ? kFinalizedHeadFormatVersion : LogHead{}.format_version;
   const std::uint64_t sequence = ++head.last_sequence;
   head.size_since_snapshot += entry.size();
   head.short_term_count = 0;

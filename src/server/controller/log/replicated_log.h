@@ -32,9 +32,6 @@ class LogSink {
 
   // Returns to the state before the first entry.
   virtual void reset_state() = 0;
-
-  // If true, the head gets a format that earlier releases refuse, so that none of their controllers can lead.
-  [[nodiscard]] virtual bool is_upgrade_finalized() const { return false; }
 };
 
 // A log of entries of any size in the consensus store, with snapshots, that only its last claimant can write. Use it
@@ -84,7 +81,8 @@ class ReplicatedLog {
   Task<bool> verify_leadership();
 
   // Commits `entry` and gives it to the sink.
-  Task<bool> append_entry(Bytes entry);
+  // While the last entry `is_finalized`, the head has a format that the controllers of earlier releases refuse.
+  Task<bool> append_entry(Bytes entry, bool is_finalized = false);
 
   // Stores the sink's current state, and deletes the entries that followers no longer need.
   Task<bool> write_snapshot(Bytes snapshot);

@@ -29,6 +29,16 @@ StateChange make_first_change(const ControllerConfig& config, Random& random) {
           .tenants = TenantDelta{.version = 1}};
 }
 
+// False for a state without groups. That may stand in for a lost etcd, whose cluster need not be finalized.
+bool is_finalized_after(const ClusterMap& map, const StateChange& change) {
+  if (change.history && change.history->recovered_snapshot) {
+    const StateSnapshot snapshot = decode_snapshot(*change.history->recovered_snapshot).value_or(StateSnapshot());
+    return decode_map(snapshot.map).value_or(ClusterMap()).is_upgrade_finalized();
+  }
+  if (!change.map) return map.is_upgrade_finalized() && !map.groups.empty();
+  return change.map->format_version >= kCurrentFormatVersion && !(map.groups.empty() && change.map->groups.empty());
+}
+
 }  // namespace
 
 TermRunner::TermRunner(const ControllerConfig& config, rpc::Client& client, ConsensusStore& store,
@@ -164,7 +174,7 @@ Task<bool> TermRunner::append_change(StateChange change) {
   change.history->term_id = term_id_;
   if (change.map && state_.get_map().has_format4())
     change.history->served_epoch = rollback_detector_.find_served_epoch();
-  return log_.append_entry(wire::encode(change));
+  return log_.append_entry(wire::encode(change), is_finalized_after(state_.get_map(), change));
 }
 
 Task<bool> TermRunner::commit_proposal(Proposal proposal) {

@@ -38,7 +38,7 @@ struct Candidate {
   const StateSnapshot* snapshot = nullptr;
 };
 
-enum class Sources : std::uint8_t { kMembers, kAllButBackup, kAll };
+enum class Sources : std::uint8_t { kAllButBackup, kAll };
 
 FeedHistory get_history(const StateSnapshot& snapshot, FeedKind kind) {
   const ClusterMap map = decode_map(snapshot.map).value_or(ClusterMap());
@@ -161,7 +161,6 @@ class Recovery {
     std::set<std::pair<std::uint64_t, std::uint64_t>> ranked_versions;
     for (const Candidate& candidate : list_candidates(kind)) {
       const FeedHistory& history = candidate.history;
-      if (candidate.snapshot != nullptr && sources == Sources::kMembers) continue;
       if (candidate.snapshot != nullptr && sources == Sources::kAllButBackup && is_backup(*candidate.snapshot))
         continue;
       if (!ranked_versions.emplace(history.version, history.get_cursor().term_id).second) continue;
@@ -283,18 +282,35 @@ class Recovery {
     std::erase_if(supporters,
                   [&](NodeId node) { return survey_.get_members().at(node).store.tenant_cursor.version == 0; });
     is_table_confirmed_ = has_majorities(supporters);
-    if (!is_table_confirmed_ || tenant_history_.version <= find_max_tenant_version()) co_return absl::OkStatus();
-    co_return co_await keep_members_tenants();
+    co_return is_table_confirmed_ ? co_await keep_members_tenants(find_majority_version(supporters)) : absl::OkStatus();
   }
 
-  // For a table that is newer than the members' volumes. It has the latest keys, but its later removals were either
-  // never acknowledged, or are undone by a restore of those volumes.
-  Task<Status> keep_members_tenants() {
-    const std::optional<Candidate> copy = select_candidate(FeedKind::kTenants, Sources::kMembers);
-    is_table_confirmed_ = copy && copy->history.version == find_max_tenant_version();
-    if (!copy || !is_table_confirmed_) co_return absl::OkStatus();
+  // The lowest version of the table beyond which a majority of every group has stored nothing. `nodes` are such a
+  // majority.
+  [[nodiscard]] std::uint64_t find_majority_version(const std::set<NodeId>& nodes) const {
+    std::map<std::uint64_t, std::set<NodeId>> nodes_by_version;
+    for (const NodeId node : nodes)
+      nodes_by_version[survey_.get_members().at(node).store.tenant_cursor.version].insert(node);
+    std::set<NodeId> earlier_nodes;
+    for (auto& [version, holders] : nodes_by_version) {
+      earlier_nodes.merge(holders);
+      if (has_majorities(earlier_nodes)) return version;
+    }
+    return tenant_history_.version;
+  }
+
+  // The selected table has the latest keys. But its removals after `version` were either never acknowledged, or are
+  // undone by a restore of the volumes.
+  Task<Status> keep_members_tenants(std::uint64_t version) {
+    if (tenant_history_.version <= version) co_return absl::OkStatus();
+    const std::vector<Candidate> copies = list_candidates(FeedKind::kTenants);
+    const auto copy = std::ranges::find_if(copies, [&](const Candidate& candidate) {
+      return candidate.snapshot == nullptr && candidate.history.version == version;
+    });
+    is_table_confirmed_ = copy != copies.end();
+    if (!is_table_confirmed_) co_return absl::OkStatus();
     TenantSink members;
-    if (Status status = co_await load_candidate(*copy, FeedKind::kTenants, members, &quotas_); !status.ok())
+    if (Status status = co_await load_candidate(*copy, FeedKind::kTenants, members, &kept_quotas_); !status.ok())
       co_return status;
     TenantDelta tenants = table_.make_snapshot();
     for (Tenant tenant : std::views::values(members.table.get_tenants())) {
@@ -414,7 +430,7 @@ class Recovery {
       for (TenantTerms& terms : std::views::values(restored)) terms.quota_bytes.reset();
       for (const auto& [id, byte_count] : *quotas) restored[id].quota_bytes = byte_count;
     }
-    for (const auto& [id, byte_count] : quotas.value_or(QuotaList())) {
+    for (const auto& [id, byte_count] : wire::decode<QuotaList>(kept_quotas_.data).value_or(QuotaList())) {
       if (kept_ids_.contains(id)) restored[id].quota_bytes = byte_count;
     }
     for (auto& [id, terms] : restored) {
@@ -493,7 +509,8 @@ class Recovery {
   ClusterMap map_;
   FeedHistory map_history_;  // Of the selected copy.
   TenantTable table_;
-  FeedAttachment quotas_;  // Of the selected copy if it is a node's, or else of the one with `kept_ids_`.
+  FeedAttachment quotas_;       // Of the selected copy, if it is a node's.
+  FeedAttachment kept_quotas_;  // Of the copy that has `kept_ids_`.
   std::set<TenantId> kept_ids_;
   FeedHistory tenant_history_;       // Of the selected copy.
   bool is_table_confirmed_ = false;  // A majority of every group has stored that copy or an ancestor.

@@ -241,7 +241,9 @@ Task<Result<Response>> create_bucket(Operation& operation) {
   if (is_new) status = co_await store_bucket(operation, metadata);
   if (!status.ok() && !absl::IsAlreadyExists(status)) co_return status;
   if (operation.request.find_field("x-amz-acl") == kPublicReadAcl) {
-    status = co_await (is_new && status.ok() ? store_bucket_acl(operation) : publish_existing_bucket(operation));
+    // After an abandonment, a new bucket can have the objects of a lost one.
+    const bool is_empty = is_new && status.ok() && operation.store.get_abandonment_epoch(make_bucket_key(bucket)) == 0;
+    status = co_await (is_empty ? store_bucket_acl(operation) : publish_existing_bucket(operation));
     if (!status.ok()) co_return status;
   }
   Response response;

@@ -1,5 +1,7 @@
 #include "server/s3/bucket/configuration.h"
 
+#include <algorithm>
+
 #include "net/http/text.h"
 #include "server/s3/request/error.h"
 
@@ -21,7 +23,11 @@ Result<ConfigurationId> parse_configuration_key(std::string_view key) {
 
 // The base is the tenant's write. The conditional ones after it store the cursors of lifecycle passes.
 bool is_configuration_in_effect(const TenantStore& store, std::string_view key, const Record& record) {
-  return record.exists && record.get_rank().position.base.epoch >= store.get_abandonment_epoch(key);
+  const Result<ConfigurationId> id = parse_configuration_key(key);
+  if (!record.exists || !id.ok()) return false;
+  // The bucket's record may have returned to an earlier bucket, whose configurations are in intact groups.
+  return record.get_rank().position.base.epoch >=
+         std::max(store.get_abandonment_epoch(key), store.get_abandonment_epoch(make_bucket_key(id->bucket)));
 }
 
 Status check_upgrade_finalized(const TenantStore& store, std::string_view feature) {

@@ -52,6 +52,16 @@ TEST_F(NewerBackupTest, KeepsATenantThatWasRemovedLaterAndTheLaterKeysOfOthers) 
   EXPECT_EQ(get_tenant("tenant").value().access_key, rotated_key);
 }
 
+TEST_F(NewerBackupTest, KeepsATenantWhoseRemovalOneLaterSnapshotHas) {
+  const TenantId id = add_tenant_with_object("web");
+  save_volumes();
+  remove_tenant("web");
+  run_for(100ms);
+  volumes_[0] = cluster_->get_node_disk(0);
+  EXPECT_THAT(restore_volumes_and_recover().kept_tenants, ElementsAre("web"));
+  expect_ok(head_object(id));
+}
+
 TEST_F(NewerBackupTest, RenamesAKeptTenantWhoseNameHasAnotherOwner) {
   const TenantId id = add_tenant_with_object("web");
   save_volumes();

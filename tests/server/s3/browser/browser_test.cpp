@@ -302,12 +302,37 @@ TEST_F(BrowserTest, AnObjectRefusesThePrivateAclInAPublicBucket) {
   const std::vector<Call> calls{{"PUT", "/bucket/key", "data", acl},
                                 {"PUT", "/bucket/copy", "", {*acl.begin(), {"x-amz-copy-source", "bucket/key"}}},
                                 {"POST", "/bucket/key?uploads=", "", acl},
+                                {"PUT", "/bucket/key", "data", {{"x-amz-acl", "bucket-owner-full-control"}}},
                                 make_form({{"acl", "private"}}, "data", R"(,{"acl":"private"})")};
   for (const Call& call : calls) EXPECT_LT(run_call(call).status, 300) << call.target;
   make_bucket_public();
   for (const Call& call : calls) EXPECT_EQ(get_outcome(call), "NotImplemented") << call.target;
   ASSERT_EQ(put_acl("private"), "200");
   for (const Call& call : calls) EXPECT_LT(run_call(call).status, 300) << call.target;
+}
+
+TEST_F(BrowserTest, SignedUploadsWithAnAclReachAnyNumberOfBuckets) {
+  make_bucket_public();
+  for (int index = 0; index < 100; ++index) run_call({"PUT", fmt::format("/bucket{}", index)});
+  for (int index = 0; index < 100; ++index)
+    start_call({"PUT", fmt::format("/bucket{}/key", index), "data", {{"x-amz-acl", "private"}}}, 0);
+  simulator.run_for(1s);
+  EXPECT_EQ(std::ranges::count(outcomes, "200"), 100);
+}
+
+TEST_F(BrowserTest, TheAbandonmentOfABucketsOwnGroupLeavesItsObjectsPrivate) {
+  make_bucket_public();
+  run_call({"PUT", "/bucket/key", "data"});
+  simulator.run_for(store.write_timeout);
+  store.abandonment_epoch = store.get_write_epochs().current;
+  store.abandoned_key_prefix = "b";
+  const Call read = make_unsigned_call("GET", "/first:bucket/key");
+  EXPECT_EQ(get_outcome(read), "AccessDenied");
+
+  store.erase_record(1, make_bucket_key("bucket"));
+  simulator.run_for(1s);
+  EXPECT_EQ(get_outcome({"PUT", "/bucket", "", {{"x-amz-acl", "public-read"}}}), "BucketAlreadyOwnedByYou");
+  EXPECT_EQ(get_outcome(read), "AccessDenied");
 }
 
 TEST_F(BrowserTest, CreateBucketPublishesNoExistingObject) {
