@@ -17,12 +17,6 @@ constexpr Duration kCallTimeout = 2s;
 constexpr std::size_t kCandidateCount = 16;
 constexpr Duration kMaxSourceAge = 2s;
 
-// While groups are frozen, this many consecutive polls ask every node.
-constexpr std::size_t kScanPollCount = 6;
-
-// The tag of a call to a node is its id.
-constexpr std::uint32_t kControllerTag = UINT32_MAX;
-
 // Includes the nodes that are marked down, because the map is outdated without a leading controller.
 std::vector<NodeId> draw_candidates(const ClusterMap& map, Random& random) {
   std::vector<NodeId> nodes;
@@ -36,25 +30,12 @@ std::vector<NodeId> draw_candidates(const ClusterMap& map, Random& random) {
 
 }  // namespace
 
-void LedgerReader::start_polling(ControllerFinder find_controller) {
-  if (tasks_.is_empty()) tasks_.spawn(poll_nodes(std::move(find_controller)));
+void LedgerReader::start_polling() {
+  if (tasks_.is_empty()) tasks_.spawn(poll_nodes());
 }
 
-void LedgerReader::poll_early() {
-  if (poll_time_ <= runtime_.now() - kEarlyPollInterval) tasks_.spawn(fetch_ledger(nullptr));
-}
-
-control::GetUsageLedger::Reply LedgerReader::read_ledger(const control::GetUsageLedger& request) const {
-  const TimePoint now = runtime_.now();
-  control::GetUsageLedger::Reply reply{{version_, std::nullopt, now.time_since_epoch()}};
-  if (version_ != LedgerVersion{}) reply.state.age = now - measurement_time_;
-  if (request.known_version < version_) reply.ledger = ledger_;
-  return reply;
-}
-
-void LedgerReader::store_ledger(control::StoreUsageLedger request) {
-  const TimePoint time(request.node_time);
-  if (time <= runtime_.now()) accept_ledger(request.version, std::move(request.ledger), time);
+void LedgerReader::poll_early(NodeId node) {
+  if (poll_time_ <= runtime_.now() - kEarlyPollInterval) tasks_.spawn(fetch_ledger(node));
 }
 
 void LedgerReader::accept_ledger(LedgerVersion version, std::optional<UsageLedger> ledger, TimePoint measurement_time) {
@@ -69,43 +50,35 @@ void LedgerReader::accept_ledger(LedgerVersion version, std::optional<UsageLedge
 }
 
 // The polls overlap, so that a silent node delays no other.
-Task<> LedgerReader::poll_nodes(ControllerFinder find_controller) {
+Task<> LedgerReader::poll_nodes() {
   while (true) {
-    tasks_.spawn(fetch_ledger(ledger_.frozen.empty() ? nullptr : find_controller()));
+    tasks_.spawn(fetch_ledger(std::nullopt));
     co_await sleep_for(runtime_, kPollInterval);
   }
 }
 
-Task<> LedgerReader::fetch_ledger(rpc::Peer* controller) {
+Task<> LedgerReader::fetch_ledger(std::optional<NodeId> added_node) {
   const std::optional<NodeId> source = std::exchange(source_, std::nullopt);
-  std::vector<NodeId> nodes = source ? std::vector{*source} : draw_candidates(map_, runtime_.get_random());
-  // Any node may be cut off only from the keeper, and may have a keeper of its own.
-  const std::size_t first_node = poll_count_++ % kScanPollCount;
-  for (std::size_t node = first_node; !ledger_.frozen.empty() && node < map_.nodes.size(); node += kScanPollCount) {
-    if (node != source && !map_.nodes[node].address.empty()) nodes.push_back(static_cast<NodeId>(node));
-  }
-  // A controller's map is emptied when its consensus store is restored.
-  const auto is_unknown = [this](std::uint32_t node) { return node >= map_.nodes.size(); };
+  std::vector<NodeId> nodes = source ? std::vector{*source} : draw_candidates(maps_.get_map(), runtime_.get_random());
+  if (added_node && std::ranges::count(nodes, *added_node) == 0) nodes.push_back(*added_node);
+  // The map of a later incarnation may have fewer nodes.
+  const auto is_unknown = [this](std::uint32_t node) { return node >= maps_.get_map().nodes.size(); };
   std::erase_if(nodes, is_unknown);
   const TimePoint start_time = poll_time_ = runtime_.now();
-  rpc::CallSet<control::GetUsageLedger> calls(client_);
-  for (const NodeId node : nodes) calls.start_call(node, get_node_peer_(node), {version_});
-  if (controller != nullptr) calls.start_call(kControllerTag, *controller, {version_});
+  rpc::CallSet<control::GetUsageLedger> calls(maps_.get_client());
+  for (const NodeId node : nodes) calls.start_call(node, maps_.get_node_peer(node), {version_});
   while (auto outcome = co_await calls.wait_for_outcome(start_time + kCallTimeout)) {
-    if (!outcome->result.ok()) continue;
+    if (!outcome->result.ok() || is_unknown(outcome->tag)) continue;
     auto& [state, ledger] = *outcome->result;
-    const bool is_node = outcome->tag != kControllerTag;
-    if (is_node && is_unknown(outcome->tag)) continue;
-    const bool is_recent = state.age && *state.age <= kMaxSourceAge;
-    // The node may have returned after all the nodes with this ledger have failed. A controller with a recent ledger
-    // reads the next one itself.
-    if (state.version < version_ && (is_node || !is_recent)) {
+    const auto node = static_cast<NodeId>(outcome->tag);
+    // The node may have returned after all the nodes with this ledger have failed.
+    if (state.version < version_) {
       const Duration age = runtime_.now() - measurement_time_;
-      rpc::Peer& peer = is_node ? get_node_peer_(static_cast<NodeId>(outcome->tag)) : *controller;
-      peer.send_one_way(control::StoreUsageLedger{std::nullopt, version_, ledger_, state.node_time - age});
+      maps_.get_node_peer(node).send_one_way(
+          control::StoreUsageLedger{std::nullopt, version_, ledger_, state.node_time - age});
     }
     if (state.version < version_ || !state.age) continue;
-    if (!source_ && is_node && is_recent) source_ = static_cast<NodeId>(outcome->tag);
+    if (!source_ && *state.age <= kMaxSourceAge) source_ = node;
     accept_ledger(state.version, std::move(ledger), start_time - *state.age);
   }
 }

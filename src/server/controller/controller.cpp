@@ -77,7 +77,6 @@ class ControllerProcess final : public Controller {
     server_.add_secret(config_.alternate_secret, rpc::Access::kCluster);
     server_.add_secret(config_.admin_token, rpc::Access::kAdmin);
     register_cluster_handlers();
-    register_ledger_handlers();
     register_admin_handlers();
     register_monitoring_handlers();
     register_upgrade_handlers();
@@ -306,17 +305,6 @@ class ControllerProcess final : public Controller {
           responder.send_result(reply);
           if (maps.get_plan_time() != plan_time) terms_.notify_work();
         });
-  }
-
-  void register_ledger_handlers() {
-    server_.register_handler<control::GetUsageLedger>([this](const auto& request, const auto& responder) {
-      const LedgerReader* reader = terms_.find_ledger_reader();
-      reader != nullptr ? responder.send_reply(reader->read_ledger(request))
-                        : responder.send_error(make_not_leader_error());
-    });
-    server_.register_handler<control::StoreUsageLedger>([this](auto request, const auto& /*responder*/) {
-      if (LedgerReader* reader = terms_.find_ledger_reader()) reader->store_ledger(std::move(request));
-    });
   }
 
   void change_node(const control::ChangeNode& request, const rpc::Responder<control::ChangeNode>& responder) {

@@ -36,7 +36,6 @@ TermRunner::TermRunner(const ControllerConfig& config, rpc::Client& client, Cons
     : config_(config),
       runtime_(client.get_runtime()),
       client_(client),
-      store_(store),
       on_change_(std::move(on_change)),
       state_(runtime_),
       log_(runtime_, store, config.key_prefix, state_),
@@ -192,7 +191,6 @@ void TermRunner::run_tick() {
   const Duration elapsed = std::min(now - std::exchange(last_tick_time_, now), 2 * kTickInterval);
   on_change_(Change::kTime);
   age_epochs(now);
-  update_ledger_store();
   if (!leader_) {
     leading_tick_time_ = kNever;
     return;
@@ -208,18 +206,6 @@ void TermRunner::run_tick() {
     leader_->get_maps().sample_disk_speeds(usage->shard_bytes);
   leader_->get_activity().take_sample(now);
   work_signal_.notify();
-}
-
-void TermRunner::update_ledger_store() {
-  if (state_.get_quotas().empty() || state_.get_map().groups.empty() || is_rolled_back() ||
-      (ledger_store_ && !ledger_store_->matches_state())) {
-    ledger_store_.reset();
-  } else if (!ledger_store_ && has_caught_up()) {
-    ledger_store_.emplace(client_, store_, config_.key_prefix, state_, [this]() -> rpc::Peer* {
-      const std::string& address = log_.get_head().leader_address;
-      return address.empty() || address == config_.advertised_address ? nullptr : &client_.get_peer(address);
-    });
-  }
 }
 
 // Followers keep this time too, so that failovers do not hold back collection.

@@ -8,7 +8,6 @@
 #include "server/controller/membership/node_prober.h"
 #include "server/controller/recovery/recovery_service.h"
 #include "server/controller/recovery/rollback_detector.h"
-#include "server/controller/tenants/ledger_store.h"
 #include "server/controller/tenants/tenant_administrator.h"
 #include "server/controller/tenants/tenant_remover.h"
 
@@ -40,9 +39,6 @@ class TermRunner {
   Leader* find_leader() { return leader_ ? &*leader_ : nullptr; }
   TenantAdministrator* find_tenant_administrator() { return tenant_administrator_ ? &*tenant_administrator_ : nullptr; }
 
-  // Null while no tenant has a quota.
-  LedgerReader* find_ledger_reader() { return ledger_store_ ? &ledger_store_->get_reader() : nullptr; }
-
   // Call for a message whose sender had heard this controller.
   void record_contact() { last_contact_time_ = runtime_.now(); }
 
@@ -61,13 +57,11 @@ class TermRunner {
   Task<bool> commit_proposal(Proposal proposal);
   [[nodiscard]] bool is_isolated() const;
   void run_tick();
-  void update_ledger_store();
   void age_epochs(TimePoint now);
 
   const ControllerConfig& config_;
   Runtime& runtime_;
   rpc::Client& client_;
-  ConsensusStore& store_;
   std::function<void(Change)> on_change_;
   ControlState state_;
   ReplicatedLog log_;
@@ -85,7 +79,6 @@ class TermRunner {
   std::optional<TenantRemover> remover_;  // Set while `leader_` is, like the next two.
   std::optional<NodeProber> prober_;
   std::optional<TenantAdministrator> tenant_administrator_;
-  std::optional<LedgerStore> ledger_store_;
   Timer tick_timer_;
   TaskScope scope_;
 };

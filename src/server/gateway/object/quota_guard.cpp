@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "control/client/controller_link.h"
 #include "runtime/signal.h"
 #include "storage/store/key_location.h"
 
@@ -19,8 +18,7 @@ QuotaGuard::QuotaGuard(MapClient& maps, const TenantClient& tenants)
     : maps_(maps),
       tenants_(tenants),
       runtime_(maps.get_client().get_runtime()),
-      reader_(maps.get_client(), maps.get_map(), std::bind_front(&MapClient::get_node_peer, &maps),
-              std::bind_front(&QuotaGuard::handle_new_ledger, this)) {}
+      reader_(maps, std::bind_front(&QuotaGuard::handle_new_ledger, this)) {}
 
 bool QuotaGuard::has_recent_ledger() const { return reader_.get_measurement_time() >= runtime_.now() - kMaxLedgerAge; }
 
@@ -34,7 +32,7 @@ bool QuotaGuard::needs_ledger(const RequestContext& context, std::uint64_t key_h
 void QuotaGuard::handle_tenant_change() {
   const auto has_quota = [this](TenantId tenant) { return tenants_.find_quota(tenant).has_value(); };
   if (reader_.is_polling() || std::ranges::none_of(tenants_.list_tenant_ids(), has_quota)) return;
-  reader_.start_polling([this] { return maps_.get_controller_link().get_peer(); });
+  reader_.start_polling();
 }
 
 Task<Status> QuotaGuard::wait_for_ledger(const RequestContext& context, std::uint64_t key_hash) {
@@ -42,7 +40,10 @@ Task<Status> QuotaGuard::wait_for_ledger(const RequestContext& context, std::uin
   for (Duration delay = 1ms; needs_ledger(context, key_hash); delay = std::min(2 * delay, kRetryDelay)) {
     if (runtime_.now() >= deadline)
       co_return absl::UnavailableError("too few nodes answer to tell whether the tenant has reached its storage quota");
-    reader_.poll_early();
+    // In a partition between nodes, only the group's side has a ledger that counts it.
+    const std::vector<Group>& groups = maps_.get_map().groups;
+    const Group& group = groups[KeyLocation::select_group(static_cast<std::uint32_t>(key_hash), groups.size())];
+    reader_.poll_early(group.disks[runtime_.get_random().draw_below(group.disks.size())].node);
     co_await sleep_until(runtime_, std::min(deadline, runtime_.now() + delay));
   }
   co_return absl::OkStatus();
