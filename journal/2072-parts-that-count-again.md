@@ -36,6 +36,15 @@ If the gateway stops, the flag turns the answer into 503, and is offered after 5
 `QuotaEvaluatorTest.*`, `DirtyFlagTest.PartsCountAgainOnlyBesideAStalledFlagAndNeverTooLittle`, `DirtyFlagTest.AnErasureWaitsForACertainLedgerButNotForever`,
 `CollectionCrashTest.NoPartIsSubtractedTwiceWheneverItsCollectorStops`, `spec/dirty_flag.pml`, and `fault_campaign --part quota-races`.
 
+## The campaign
+`--part quota-races` has no fault, and requires 200 half a part below the quota and 507 at it. On 0.7.0, 28 of seeds 1-30 fail. These are their wrong 507s, by workload:
+
+| Concurrent attempts | Replaced parts | Races with completions | Beside erasures | After many deletes |
+|---|---|---|---|---|
+| 16 | 11 | 7 | 5 | 3 |
+
+With the fixes of entries 2070 to 2075, seeds 1000-1509 pass.
+
 ## Cost
 - An erasure makes one more lookup per key, but three commits per 16 keys instead of one conditional write per part. Its price is the same.
 - The erasures of a tenant at its quota run about a third of the time, by calculation. Its answers then lag by up to 4 s instead of 2 s.

@@ -16,6 +16,9 @@ Beside frozen groups, a refusal is always a 503, and the counted groups may hold
 Every write that can unreference parts now follows a pending flag, also without a quota: each attempt of a completion, each takeover of one, and the expiry of an upload.
 Entry 1551 found that announcements starve repeated attempts, so these flags are written beside the attempt's other steps.
 
+That exposed a delay which only tenants with a quota had met. If three members of its group had no space for a new record, a flag's commit, and so the delete, took 2.3 s in the simulator.
+Flags and entries now fail the check for record space before their commit, and the delete goes on without them (`FullGroupTest.*`).
+
 | Deleted | It was for |
 |---|---|
 | The controllers' ledger, its copy in etcd, and their two handlers | Groups that return after every other process has stopped |

@@ -1,6 +1,8 @@
 // Multipart uploads on a simulated cluster whose nodes are out of space. All delays have their default values.
+#include "runtime/storage_keys.h"
 #include "server/s3/cluster_service_fixture.h"
 #include "server/s3/s3_limits.h"
+#include "storage/store/key_location.h"
 
 namespace tierq::s3 {
 namespace {
@@ -59,6 +61,28 @@ TEST_F(FullClusterTest, AbortingAnUploadThatCouldNotBeCompletedFreesItsSpace) {
   EXPECT_EQ(complete_upload(upload).status, 507);
   EXPECT_EQ(run_call({"DELETE", upload.target}).get_outcome(), "204");
   expect_free_space_within_minutes();
+}
+
+class FullGroupTest : public FullClusterTest {
+ protected:
+  FullGroupTest() { node_count_ = 12; }
+};
+
+// Other nodes take the shards of a dirty flag, but its record, which is in the object's group, has no commit quorum.
+TEST_F(FullGroupTest, DeletingAMultipartObjectNeedsNoSpaceForANewRecord) {
+  ASSERT_EQ(complete_upload(upload_parts()).get_outcome(), "200");
+  Simulator& simulator = cluster_->get_simulator();
+  const ClusterMap map = simulator.run_task(cluster_->get_admin().fetch_map()).value();
+  cluster_->get_consensus().set_out_of_space(true);  // No slot moves.
+  const KeyLocation location(make_tenant_key(tenant_.id, "obucket/key"), map.groups.size());
+  for (std::uint32_t index = 0; index < 3; ++index) {
+    SimDisk& disk = cluster_->get_node_disk(location.get_member(map, index).node);
+    disk.set_config({.capacity_bytes = disk.get_used_bytes() + (config_.node.min_free_bytes / 4)});
+  }
+  simulator.run_for(3s);
+  const TimePoint start_time = simulator.now();
+  EXPECT_EQ(run_call({"DELETE", "/bucket/key"}).get_outcome(), "204");
+  EXPECT_LT(to_seconds(simulator.now() - start_time), 0.1);
 }
 
 class LargeMinFreeSpaceTest : public FullClusterTest {

@@ -111,8 +111,9 @@ Task<Result<std::unique_ptr<StripeWriter>>> StripeStore::create_stripe(Requester
                                         .notice = make_io_notice(profile.get_io_cost(layout.get_modeled_shard_size(0))),
                                         .notified_count = layout.get_shard_count()});
   if (!previous.ok()) co_return translate_shed_timeout(previous.status(), ticket->get());
-  // A protocol's own values are exempt, because the deletion of a bucket needs one.
-  if (pipeline_.record_space.may_lack_space(key, *previous) && !context.is_quota_exempt) {
+  // A protocol's own values are exempt, because the deletion of a bucket needs one. A request goes on without
+  // a dirty flag or collection entry that is refused here.
+  if (pipeline_.record_space.may_lack_space(key, *previous) && (!context.is_quota_exempt || context.is_charge_exempt)) {
     if (Status status = co_await pipeline_.record_space.check_space(key, context.deadline); !status.ok())
       co_return status;
   }
