@@ -107,10 +107,15 @@ class InterruptionRun {
     (co_await write_value(kCrashingGateway, get_key_name(key), "interrupted", base, commit_time)).IgnoreError();
   }
 
+  // The interrupted write may take effect first, for example through a merge before its holders pause.
   Task<> write_later_value(std::size_t key) {
-    const Result<Record> base = co_await read_record(0, get_key_name(key));
-    if (base.ok() && (co_await write_value(0, get_key_name(key), "later", base->version)).ok())
-      acknowledged_keys_.push_back(key);
+    Status status;
+    do {
+      const Result<Record> base = co_await read_record(0, get_key_name(key));
+      if (!base.ok()) co_return;
+      status = co_await write_value(0, get_key_name(key), "later", base->version);
+    } while (absl::IsAlreadyExists(status));
+    if (status.ok()) acknowledged_keys_.push_back(key);
   }
 
   // Three members of most groups are down, and two of them return.
