@@ -42,10 +42,13 @@ test-current-clients: all
 	scripts/test-current-clients.sh $(CTEST) --test-dir build
 
 # The slow expected failures, and the tests on real processes that need root. CI does not run them.
-test-known-issues: all
+PROGRAM_0_6_0 := build/4806fed6/build/bin/tierq
+
+test-known-issues: all $(PROGRAM_0_6_0)
 	scripts/install-dependencies.sh known-issues
 	ninja -C build -j $(JOBS) bin/qos_campaign
-	/usr/bin/python3 -B -m unittest discover --verbose --start-directory tests/independent/known_issues
+	TIERQ_0_6_0=$(abspath $(PROGRAM_0_6_0)) \
+	  /usr/bin/python3 -B -m unittest discover --verbose --start-directory tests/independent/known_issues
 
 # Judges every promise on real processes with saturated disks, and fails if one is broken or not exercised. It needs an
 # otherwise idle machine, so CI does not run it.
@@ -61,9 +64,10 @@ test-upgrade: all $(PREVIOUS_PROGRAM)
 	scripts/install-dependencies.sh test
 	/usr/bin/python3 -B tests/storage/upgrade/previous_release_test.py $(PREVIOUS_PROGRAM) build/bin/tierq
 
-build/$(PREVIOUS_COMMIT)/build/bin/tierq:
-	git archive --prefix=build/$(PREVIOUS_COMMIT)/ $(PREVIOUS_COMMIT) | tar --extract
-	$(MAKE) -C build/$(PREVIOUS_COMMIT)
+# The program of the commit `%`.
+build/%/build/bin/tierq:
+	git archive --prefix=build/$*/ $* | tar --extract
+	$(MAKE) -C build/$*
 
 # The tests under AddressSanitizer and UndefinedBehaviorSanitizer. The two campaigns stand in for the long simulations of
 # the shipped scenarios, which would take a third of the time.

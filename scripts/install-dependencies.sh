@@ -67,10 +67,15 @@ test_packages=(
 )
 
 known_issues_packages=(
+  awscli
   e2fsprogs
   iproute2
   mount
+  nftables
+  openssl
   python3-botocore
+  rocksdb-tools
+  xfsprogs
 )
 
 lint_packages=(

@@ -42,12 +42,6 @@ def call_gateway(connection, frame):
     return connection.recv(size, socket.MSG_WAITALL)[9:-12]
 
 
-def encode_request_head(client, method, path, body=b""):
-    fields = client.sign_request(method, path, body) | {"Host": f"{HOST}:{S3_PORT}", "Content-Length": len(body)}
-    lines = [f"{method} {path} HTTP/1.1", *(f"{name}: {value}" for name, value in fields.items())]
-    return ("\r\n".join(lines) + "\r\n\r\n").encode()
-
-
 def receive_status(connection):
     """Reads a response that has no body."""
     try:
@@ -105,14 +99,14 @@ class GatewayResourceTest(KnownIssueTest):
                               "CreateBucket failed for 30 s")
         for other in others:
             for _ in range(50):
-                self.open_connection().sendall(encode_request_head(other, "PUT", "/bucket/key", b"delayed body"))
+                self.open_connection().sendall(other.encode_request_head("PUT", "/bucket/key", b"delayed body"))
                 time.sleep(0.01)
         response = gold.send_request("GET", "/bucket")
         self.assertEqual(response.status, 200, response.body)
 
     def test_requests_that_arrived_before_sigterm_get_a_response(self):
         self.start_cluster({})
-        request = encode_request_head(self.cluster.add_tenant(), "HEAD", "/bucket")
+        request = self.cluster.add_tenant().encode_request_head("HEAD", "/bucket")
         connections = [self.open_connection() for _ in range(500)]
         for connection in connections:
             connection.sendall(request)
@@ -133,7 +127,7 @@ class GatewayResourceTest(KnownIssueTest):
         with self.assert_memory_bound(BUFFER_MEMORY + connection_count * 64 * KIB):
             for _ in range(connection_count):
                 connection = self.open_connection()
-                connection.sendall(encode_request_head(client, "GET", "/bucket?list-type=2"))
+                connection.sendall(client.encode_request_head("GET", "/bucket?list-type=2"))
                 connection.recv(1)
 
     def test_partial_native_frames_stay_within_the_buffer_memory(self):
