@@ -103,11 +103,12 @@ class RateTest(TmpfsTest):
                                       [(reads, self.get_shard_price(96 * KIB), 620), (writes, SMALL_WRITE_PRICE, 150)])
 
     def download_during_class_removal(self, classes, *tenant_flags):
-        """Returns the units per second of a download of the first of `classes`, in each window."""
+        """Returns the units per second of a download of the first of the two `classes`, in each window."""
         cluster = self.start_disks(10)
         cluster.add_tenant().put_object("large", bytes(300 * MIB))
         cluster.run_command("tenant", "set", "tenant", "--reservation", 70, *tenant_flags)
-        client = [self.add_class(*arguments) for arguments in [["unused"], *classes]][1]
+        cluster.run_command("tenant", "class", "set", "tenant", "unused")
+        client, _ = (self.add_class(*arguments) for arguments in classes)
         time.sleep(2)
         with contextlib.closing(http.client.HTTPConnection(HOST, S3_PORT, timeout=60)) as connection:
             connection.request("GET", "/bucket/large", headers=client.sign_request("GET", "/bucket/large"))
