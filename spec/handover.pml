@@ -7,6 +7,8 @@
 //
 // planted-bug: -DMAY_ROLL_BACK=1 -DERASE_AT_ONCE
 // planted-bug: -DMAY_ROLL_BACK=1 -DERASE_AFTER_FAILED_LOOKUP
+// planted-bug: -DMAY_ROLL_BACK=1 -DSKIP_SWEPT_RECORDS
+// planted-bug: -DMAY_ROLL_BACK=0 -DERASE_AFTER_ABANDONMENT
 // planted-bug: -DMAY_ROLL_BACK=0 -DHAND_OVER_UNCONFIRMED
 // planted-bug: -DMAY_ROLL_BACK=0 -DTRUST_SENDERS_MAP
 // planted-bug: -DMAY_ROLL_BACK=0 -DHAND_OVER_TO_NEW_MEMBERS
@@ -44,18 +46,30 @@ bool is_replaced;   // Five members have joined since the write, as after an aba
 #define IS_REFUSED (rank == ABSENT && is_swept)
 #endif
 
+#ifdef SKIP_SWEPT_RECORDS
+#define IS_SKIPPED knows_sweep
+#elif defined(ERASE_AFTER_ABANDONMENT)
+#define IS_SKIPPED is_replaced
+#else
+#define IS_SKIPPED false
+#endif
+
 proctype run_group() {
   do
   :: atomic { !is_deleted -> is_deleted = true; rank = TOMBSTONE }
   :: is_swept = true
   :: atomic { is_swept && rank == TOMBSTONE -> rank = ABSENT }
   :: has_changed = true
-  :: atomic { has_changed = true; is_replaced = true; rank = ABSENT }  // The operator abandons the group.
+  // The operator abandons the group, whose survivors may have missed the write.
+  :: atomic { !is_replaced -> has_changed = true; is_replaced = true; if :: rank = ABSENT :: rank = OLDER fi }
   od
 }
 
+// The member erases its record. A missing key of a swept record looks deleted, also to an import.
+inline check_erasure() { assert(!is_confirmed || rank >= HELD || (rank == ABSENT && is_swept)) }
+
 active proctype run_former_member() {
-  bool knows_sweep, is_missing;
+  bool knows_sweep, is_missing, was_replaced;
   atomic {
     if :: rank = ABSENT :: rank = OLDER fi;
     if
@@ -68,23 +82,32 @@ active proctype run_former_member() {
   do
   :: knows_sweep = is_swept
 #ifdef ERASE_AT_ONCE
-  :: break
+  :: check_erasure(); break
 #endif
-  :: !has_changed || IS_REPLACED || knows_sweep || !IS_OFFERED -> break
-  :: has_changed && !IS_REPLACED && !knows_sweep && IS_OFFERED ->
+  :: atomic { !has_changed || IS_SKIPPED || !IS_OFFERED -> check_erasure() }; break
+  :: has_changed && !IS_SKIPPED && IS_OFFERED ->
      if
-     :: is_missing = rank < HELD;
+     :: atomic {
+          is_missing = (rank == OLDER || (rank == ABSENT && !knows_sweep));
+          was_replaced = is_replaced;
+          if
+          :: !is_missing -> check_erasure()
+          :: else
+          fi
+        }
         if
-        :: !is_missing || IS_REPLACED -> break
-        :: atomic { is_missing && !IS_REPLACED && !IS_REFUSED -> rank = (rank < HELD -> HELD : rank) }; break
-        :: is_missing  // The commit fails.
+        :: !is_missing -> break
+        :: atomic {
+             is_missing && was_replaced == is_replaced && !IS_REPLACED && !IS_REFUSED ->
+             rank = (rank < HELD -> HELD : rank);
+             assert(rank != HELD || (is_confirmed && !is_deleted))
+           }
+           break
+        :: is_missing  // The commit fails, or the member keeps the record for an import.
         fi
 #ifdef ERASE_AFTER_FAILED_LOOKUP
-     :: break
+     :: check_erasure(); break
 #endif
      fi
-  od;
-  // The member erases its record.
-  assert(!is_confirmed || is_deleted || is_swept || is_replaced || rank == HELD);
-  assert(rank != HELD || (is_confirmed && !is_deleted))
+  od
 }

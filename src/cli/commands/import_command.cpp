@@ -25,6 +25,7 @@ void print_result(const ImportResult& result, bool json) {
     print_json({{"records", result.record_count},
                 {"shards", result.shard_count},
                 {"restored_groups", result.restored_group_count},
+                {"superseded_groups", result.superseded_group_count},
                 {"unconfirmed_records", result.unconfirmed_record_count},
                 {"unreadable", result.unreadable_count},
                 {"foreign", result.is_foreign},
@@ -36,6 +37,10 @@ void print_result(const ImportResult& result, bool json) {
   fmt::print("Imported {} records and {} shards.\n", result.record_count, result.shard_count);
   if (result.restored_group_count > 0)
     fmt::print("Restored the volume's slot in {} groups.\n", result.restored_group_count);
+  if (result.superseded_group_count > 0) {
+    fmt::print("Did not restore its slot in {} groups, because another volume has held that slot since.\n",
+               result.superseded_group_count);
+  }
   if (result.unconfirmed_record_count > 0) {
     fmt::print("Skipped {} unconfirmed records, which may be of interrupted writes. --latest imports them.\n",
                result.unconfirmed_record_count);

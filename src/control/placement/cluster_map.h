@@ -123,6 +123,9 @@ struct Backfill {
   // The operator has given up the records that the group's survivors lack. Any such entry stands for the whole group.
   bool is_abandoned = false;
 
+  // When `source` last took the slot, or 0 if it lost the slot before the upgrade was finalized.
+  Epoch source_join_epoch = 0;
+
   friend bool operator==(const Backfill&, const Backfill&) = default;
 };
 

@@ -22,13 +22,14 @@ ClusterMap& MapEditor::edit_header() {
 void MapEditor::assign_slot(GroupId id, std::size_t slot, DiskId disk) {
   Group& group = edit_group(id);
   const DiskId holder = group.disks[slot];
-  const bool is_listed = std::ranges::any_of(
+  auto entry = std::ranges::find_if(
       group.backfills, [&](const Backfill& backfill) { return backfill.slot == slot && backfill.source == holder; });
-  if (!is_listed) {
-    group.backfills.push_back({.slot = static_cast<std::uint8_t>(slot),
-                               .source = holder,
-                               .is_source_complete = holder != disk && !group.has_backfill(slot)});
+  if (entry == group.backfills.end()) {
+    entry = group.backfills.insert(entry, {.slot = static_cast<std::uint8_t>(slot),
+                                           .source = holder,
+                                           .is_source_complete = holder != disk && !group.has_backfill(slot)});
   }
+  if (map_.is_upgrade_finalized()) entry->source_join_epoch = group.join_epochs[slot];
   group.disks[slot] = disk;
   group.join_epochs[slot] = get_next_epoch();
 }

@@ -12,6 +12,9 @@ inline constexpr std::size_t kMaxFaultCount = 2;
 // Whether a member refuses `record` if its version is below `ReadRecord::fence`.
 bool is_subject_to_fences(const ClusterMap& map, std::string_view key, const Record& record);
 
+// The number of members of `group` that have restarted or joined after `epoch`, and so may lack a record of that epoch.
+std::size_t count_changed_members(const ClusterMap& map, GroupId group, Epoch epoch);
+
 // The objects of `group` from before this epoch are outdated.
 Epoch get_outdated_epoch(const ClusterMap& map, GroupId group);
 

@@ -100,6 +100,21 @@ class ConditionalWriter::Proposer {
     co_return std::move(*proposal);
   }
 
+  // See `ConditionalWriter::preempt_ballots`.
+  Task<Result<Version>> preempt_ballots() {
+    const Result<Version> ballot = co_await make_promise();
+    if (!ballot.ok()) co_return ballot.status();
+    const Result<WriteProposal> proposal = co_await read_proposal();
+    if (!proposal.ok()) co_return proposal.status();
+    if (proposal->record.get_rank() > base_.get_rank() &&
+        proposal->record.version.epoch >= writer_.maps_.get_map().min_write_epoch)
+      co_return absl::UnavailableError("a conditional write of the key is pending");
+    const Result<bool> is_decided = co_await decide_proposal(*ballot, *proposal);
+    if (!is_decided.ok()) co_return is_decided.status();
+    if (!*is_decided) co_return absl::UnavailableError(failure_);
+    co_return *ballot;
+  }
+
  private:
   // Yields the default version instead if the promise is no longer `expected_promise`, and postpones the ballot.
   Task<Result<Version>> make_promise(std::optional<Version> expected_promise = std::nullopt) {
@@ -399,6 +414,12 @@ Task<Status> ConditionalWriter::finish_proposal(const Bytes& key, Rank proposed,
   proposer.withhold_record();
   const Status status = co_await proposer.run_ballots();
   co_return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
+}
+
+Task<Result<Version>> ConditionalWriter::preempt_ballots(const Bytes& key, const Lookup& base, TimePoint deadline) {
+  const Record record{.version = records_.make_version(std::max(base.highest_fence, base.highest_version))};
+  Proposer proposer(*this, key, record, base.record, deadline, nullptr);
+  co_return co_await proposer.preempt_ballots();
 }
 
 Task<Status> ConditionalWriter::commit_record(const Bytes& key, const Record& record, const Record& base,

@@ -39,6 +39,10 @@ class ConditionalWriter {
   // After a success, that proposal is no longer pending. `key` must outlive the task.
   Task<Status> finish_proposal(const Bytes& key, Rank proposed, TimePoint deadline);
 
+  // Yields a ballot above the fences of `base`, below which no conditional write on that record can be decided any
+  // more. Fails with kUnavailable if one may have been decided. The arguments must outlive the task.
+  Task<Result<Version>> preempt_ballots(const Bytes& key, const Lookup& base, TimePoint deadline);
+
  private:
   class Proposer;
 

@@ -128,6 +128,9 @@ struct CommitRecord {
 
   // An import has found a current object that needs `record`, so its key was lost and not deleted.
   bool is_referenced = false;
+
+  // The write-back is of a record from an old volume. It may be outdated, and is checked like a first commit.
+  bool is_import = false;
 };
 
 enum class MemberState : std::uint8_t {

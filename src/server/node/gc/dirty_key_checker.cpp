@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "server/node/gc/ended_membership_intervals.h"
 #include "storage/protocol/stripe_spread.h"
 
 namespace tierq {
@@ -125,8 +126,10 @@ Task<DirtyKeyChecker::ShardAction> DirtyKeyChecker::choose_action(std::uint8_t d
   if (record.version > id.version)
     co_return id.version == base || id.version.epoch < lookup->settled_epoch ? ShardAction::kRelease
                                                                              : ShardAction::kKeep;
+  // The record in an ended membership interval may be of a write that the group has lost.
   if (record.version < id.version)
-    co_return id.version.epoch < lookup->settled_epoch ? ShardAction::kErase : ShardAction::kKeep;
+    co_return id.version.epoch < lookup->settled_epoch && !has_stored_record(node_, id) ? ShardAction::kErase
+                                                                                        : ShardAction::kKeep;
 
   notify_lacking_member(id, *lookup);
   const bool is_whole = std::all_of(

@@ -16,13 +16,16 @@ std::optional<MembershipInterval> find_current_interval(const NodeState& node, G
 }
 
 Task<> erase_membership_interval(NodeState node, MembershipInterval membership_interval) {
+  std::size_t kept_count = 0;
   for (std::optional<Bytes> begin = Bytes(); begin;) {
     const Result<RecordPage> page = node.records.scan_records(membership_interval, *begin, kStepSize);
     if (!page.ok()) co_return;
-    const Status handover_status = co_await hand_over_records(node, membership_interval.group, page->records);
-    if (!handover_status.ok()) co_return;
+    const auto kept_keys = co_await hand_over_records(node, membership_interval.group, page->records);
+    if (!kept_keys.ok()) co_return;
+    kept_count += kept_keys->size();
     RecordStore::Batch batch;
     for (const KeyedRecord& entry : page->records) {
+      if (kept_keys->contains(entry.key)) continue;
       // By key, because the group may have been split during the handover.
       const std::optional<MembershipInterval> current =
           find_current_interval(node, node.memberships.locate_key(entry.key).get_group());
@@ -34,6 +37,11 @@ Task<> erase_membership_interval(NodeState node, MembershipInterval membership_i
     node.records.write_batch(std::move(batch), [](const Status& /*status*/) {});
     begin = page->next_key;
     co_await sleep_for(node.runtime, begin ? kSlowStepInterval : kStepInterval);
+  }
+  if (kept_count > 0) {
+    node.runtime.get_logger().warn(
+        "keeping {} records that group {} has lost, for `tierq node import` of this node's volume", kept_count,
+        membership_interval.group);
   }
   node.records.get_recent_changes().clear_membership_interval(membership_interval);
 }
@@ -48,6 +56,20 @@ bool is_obsolete(const NodeState& node, MembershipInterval membership_interval) 
 }
 
 }  // namespace
+
+bool has_stored_record(const NodeState& node, const ShardId& id) {
+  const GroupId group = node.memberships.locate_key(id.key).get_group();
+  for (MembershipInterval begin = node.records.get_stored_interval({group, 0});;) {
+    const Result<std::optional<MembershipInterval>> found = node.records.find_membership_interval(begin);
+    if (!found.ok()) return true;
+    const std::optional<MembershipInterval> stored_interval = *found;
+    if (!stored_interval || stored_interval->group != begin.group) return false;
+    if (node.records.get_latest_version({group, stored_interval->join_epoch}, id.key).value_or(id.version) ==
+        id.version)
+      return true;
+    begin.join_epoch = stored_interval->join_epoch + 1;
+  }
+}
 
 Task<> erase_ended_membership_intervals(NodeState node) {
   MembershipInterval begin;

@@ -5,8 +5,10 @@
 
 #include "control/client/feed.h"
 #include "runtime/concurrent_loop.h"
+#include "server/node/startup/import_commit.h"
 #include "server/node/startup/import_filter.h"
-#include "storage/protocol/commit_round.h"
+#include "server/node/startup/voted_epoch_table.h"
+#include "storage/protocol/abandoned_write.h"
 #include "storage/protocol/record_reader.h"
 
 namespace tierq {
@@ -15,23 +17,34 @@ namespace {
 constexpr Duration kRecordTimeout = 2s;
 constexpr std::size_t kMaxConcurrency = 8;
 
-// Seven members had a confirmed record, so the group still has it unless seven have restarted or joined since. If a
-// read quorum has joined, the group may have been abandoned, and then lacks the tombstones of deleted keys too.
-bool may_be_lost(MapClient& maps, GroupId group_id, const KeyedRecord& entry) {
-  const ClusterMap& map = maps.get_map();
-  const Epoch epoch = entry.record.version.epoch;
-  // The key of an older record may have been deleted without a trace.
-  if (!entry.record.is_confirmed || epoch < map.tombstone_epoch || !is_importable(entry)) return false;
-  // The epoch and the tenant id of a record from before a recovery may belong to another history.
-  if (maps.get_feed().get_history().starts_after({.version = epoch})) return false;
-  const Group& group = map.groups[group_id];
+// Whether only the operator can tell that a record of `epoch` may return. If a read quorum has joined since, the group
+// may have been abandoned, and then lacks the tombstones of deleted keys too. The epoch and the tenant id of a record
+// from before a recovery may belong to another history.
+bool requires_import(MapClient& maps, GroupId group, Epoch epoch) {
   const auto has_joined = [epoch](Epoch join_epoch) { return join_epoch > epoch; };
-  if (std::cmp_greater_equal(std::ranges::count_if(group.join_epochs, has_joined), kReadQuorum)) return false;
-  std::size_t changed_count = 0;
-  for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
-    if (std::max(map.nodes[group.disks[slot].node].boot_epoch, group.join_epochs[slot]) > epoch) ++changed_count;
-  }
-  return changed_count >= kCommitQuorum;
+  return std::cmp_greater_equal(std::ranges::count_if(maps.get_map().groups[group].join_epochs, has_joined),
+                                kReadQuorum) ||
+         maps.get_feed().get_history().starts_after({.version = epoch});
+}
+
+// Seven members had a confirmed record, so the group still has it unless seven have restarted or joined since. The node
+// has voted in `group` in `voted_epoch` or later.
+bool may_be_lost(const NodeState& node, GroupId group, const KeyedRecord& entry, Epoch voted_epoch) {
+  const ClusterMap& map = node.maps.get_map();
+  const Epoch epoch = entry.record.version.epoch;
+  // An unanswered plain delete needs no shards, and may apply as it does from a member that has kept its slot.
+  const bool is_plain_delete = !entry.record.exists && !entry.record.position && map.is_upgrade_finalized();
+  if (!(entry.record.is_confirmed || is_plain_delete) || !is_importable(entry) ||
+      count_changed_members(map, group, epoch) < kCommitQuorum)
+    return false;
+  if (epoch >= map.tombstone_epoch && !requires_import(node.maps, group, epoch)) return true;
+  if (!entry.record.is_confirmed) return false;
+  // The other records are most of a volume. Merges have spread them for as long as the node has voted.
+  const Membership* membership = node.memberships.find_membership(group);
+  if (membership == nullptr || !membership->is_synced())
+    return count_changed_members(map, group, voted_epoch) >= kCommitQuorum;
+  const Result<Record> current = node.records.get_latest_record(membership->membership_interval, entry.key);
+  return !current.ok() || is_missing_record(map, entry.key, entry.record, {.record = *current});
 }
 
 // This node's shards of the record. The members' repair reads only from the locations that a record names.
@@ -53,33 +66,43 @@ bool lacks_all_shards(const Lookup& lookup, const Record& record) {
          std::ranges::none_of(lookup.shards, [](const auto& shard) { return shard && shard->present; });
 }
 
-Task<Status> hand_over_record(NodeState node, GroupId group, const KeyedRecord& entry) {
+Task<Status> hand_over_record(NodeState node, const KeyedRecord& entry, absl::flat_hash_set<Bytes>& kept_keys) {
   const TimePoint deadline = node.runtime.now() + kRecordTimeout;
   const Result<Lookup> lookup = co_await look_up_record(node.maps, entry.key, {.deadline = deadline});
   if (!lookup.ok()) co_return lookup.status();
-  // The lookup may have brought a newer map.
-  if (!may_be_lost(node.maps, group, entry)) co_return absl::OkStatus();
-  if (!is_missing_record(node.maps.get_map(), entry.record, *lookup) && !lacks_all_shards(*lookup, entry.record))
+  // A conditional write that started later may have fenced an unconfirmed record.
+  if (!entry.record.is_confirmed && (!lookup->record.exists || lookup->record.version > entry.record.version))
     co_return absl::OkStatus();
+  const bool is_missing = is_missing_record(node.maps.get_map(), entry.key, entry.record, *lookup);
+  // The lookup may have brought a newer map.
+  if (requires_import(node.maps, node.memberships.locate_key(entry.key).get_group(), entry.record.version.epoch)) {
+    if (is_missing) kept_keys.insert(entry.key);
+    co_return absl::OkStatus();
+  }
+  if (!is_missing && !lacks_all_shards(*lookup, entry.record)) co_return absl::OkStatus();
 
-  CommitRecord request{
-      .key = entry.key, .group_epoch = lookup->group_epoch, .record = entry.record, .is_write_back = true};
-  request.record.add_locations(list_own_locations(node, entry));
-  CommitRound round(node.maps, request, {});
-  co_return co_await round.collect_votes(kCommitQuorum, deadline);
+  KeyedRecord located_entry = entry;
+  located_entry.record.add_locations(list_own_locations(node, entry));
+  co_return (co_await commit_imported_record(node.maps, located_entry, *lookup, /*is_referenced=*/false, deadline))
+      .status();
 }
 
 }  // namespace
 
-Task<Status> hand_over_records(NodeState node, GroupId group, const std::vector<KeyedRecord>& records) {
+Task<Result<absl::flat_hash_set<Bytes>>> hand_over_records(NodeState node, GroupId group,
+                                                           const std::vector<KeyedRecord>& records) {
+  const Epoch voted_epoch = load_voted_epochs(node.storage, node.records.get_layout(), group).outdated_epoch;
   std::vector<const KeyedRecord*> candidates;
   for (const KeyedRecord& entry : records) {
-    if (may_be_lost(node.maps, group, entry)) candidates.push_back(&entry);
+    if (may_be_lost(node, group, entry, voted_epoch)) candidates.push_back(&entry);
   }
-  if (candidates.empty()) co_return absl::OkStatus();
-  co_return co_await run_concurrently(node.runtime, candidates.size(), kMaxConcurrency, [&](std::size_t index) {
-    return hand_over_record(node, group, *candidates[index]);
-  });
+  absl::flat_hash_set<Bytes> kept_keys;
+  if (candidates.empty()) co_return kept_keys;
+  const Status status = co_await run_concurrently(
+      node.runtime, candidates.size(), kMaxConcurrency,
+      [&](std::size_t index) { return hand_over_record(node, *candidates[index], kept_keys); });
+  if (!status.ok()) co_return status;
+  co_return kept_keys;
 }
 
 }  // namespace tierq

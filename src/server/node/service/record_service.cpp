@@ -189,7 +189,12 @@ Status RecordService::check_committable(const CommitRecord& request, Version lat
   if (!request.is_write_back && record.version != latest && record.version.epoch < map.min_write_epoch) {
     return absl::FailedPreconditionError("the write took longer than write_timeout, so its shards may be collected");
   }
-  if (request.is_write_back && request.known_version && record.version != latest &&
+  // The fence of a conditional write that started before the importer's ballot expires with that ballot.
+  if (const Version known = request.known_version.value_or(Version{});
+      request.is_import && latest > record.version && latest != known && known.epoch < map.min_write_epoch) {
+    return absl::UnavailableError("the key was written after the import had looked it up");
+  }
+  if (request.is_write_back && !request.is_import && request.known_version && record.version != latest &&
       is_outdated(map, request.key, record)) {
     return absl::FailedPreconditionError("the record of the write-back is abandoned according to the member's map");
   }

@@ -1,25 +1,41 @@
 #include "server/node/startup/import_filter.h"
 
+#include <fmt/core.h>
+
 #include "runtime/storage_keys.h"
-#include "server/s3/schema.h"
+#include "server/s3/bucket/configuration.h"
 #include "storage/protocol/consensus_key.h"
+#include "storage/protocol/shard_reader.h"
 #include "storage/store/collection_entry.h"
 #include "storage/store/tail_stripe.h"
 
 namespace tierq {
 namespace {
 
+constexpr std::size_t kMaxCachedAttemptCount = 1'000'000;
+
 std::string_view get_client_key(std::string_view key) { return key.substr(std::min(key.size(), sizeof(TenantId))); }
 
-Task<Result<bool>> check_part(MapClient& maps, const KeyedRecord& part, TimePoint deadline) {
-  const Result<s3::PartKey> part_key = s3::parse_part_key(get_client_key(part.key));
-  const auto metadata = s3::decode_stored<s3::PartMetadata>(part.record.metadata);
-  if (!part_key.ok() || !metadata.ok()) co_return false;
-  const Bytes object_key = part.key.substr(0, sizeof(TenantId)) + s3::make_object_key(metadata->object);
-  const Result<Lookup> lookup = co_await look_up_record(maps, object_key, {.deadline = deadline});
-  if (!lookup.ok()) co_return lookup.status();
-  const auto object = s3::decode_stored<s3::ObjectMetadata>(lookup->record.metadata);
-  co_return lookup->record.exists&& object.ok() && object->part_count > 0 && object->upload_id == part_key->upload_id;
+bool is_lifecycle_key(std::string_view key) {
+  const std::string_view client_key = get_client_key(key);
+  if (!client_key.starts_with(s3::kConfigurationKeyPrefix)) return false;
+  const Result<s3::ConfigurationId> id = s3::parse_configuration_key(client_key);
+  return id.ok() && id->kind == s3::ConfigurationKind::kLifecycle;
+}
+
+// The largest manifest fits into one stripe.
+Task<Result<s3::Manifest>> read_manifest(MapClient& maps, const Bytes& key, const Record& record, TimePoint deadline) {
+  ShardReader reader(maps);
+  const StripeRef stripe{key, record, 0};
+  ShardHolders holders = co_await reader.locate_shards(stripe, IoClass::kSilver, deadline);
+  const Result<Bytes> content = co_await reader.read_slice(stripe, {0, record.layout.get_stripe_size(0)},
+                                                           std::move(holders), {.deadline = deadline});
+  if (!content.ok()) {
+    co_return absl::UnavailableError(
+        fmt::format("the manifest of a multipart object is unreadable until its shards are imported: {}",
+                    get_message(content.status())));
+  }
+  co_return s3::decode_stored<s3::Manifest>(*content);
 }
 
 // Only an anchor names the head. It is among the stripes of the same segment, and usually the first.
@@ -53,22 +69,70 @@ bool is_importable(const KeyedRecord& entry) {
   return !is_consensus_record(entry.key, entry.record) && !is_dependent_deletion(entry.key, entry.record);
 }
 
-bool is_missing_record(const ClusterMap& map, const Record& record, const Lookup& lookup) {
+bool is_missing_record(const ClusterMap& map, std::string_view key, const Record& record, const Lookup& lookup) {
   // The key's tombstone may have been purged.
   if (lookup.record.version == Version{}) return record.version.epoch >= map.tombstone_epoch;
-  // A conditional write on a rolled-back value ranks below `record`.
-  return record.get_rank() > lookup.record.get_rank() && record.version.epoch >= lookup.record.version.epoch;
+  // A conditional write on a rolled-back value ranks below `record`. One on lifecycle rules stores only a pass's
+  // cursor.
+  const bool is_cursor = lookup.record.exists && is_lifecycle_key(key);
+  const Version written = is_cursor ? lookup.record.get_rank().position.base : lookup.record.version;
+  return record.get_rank() > lookup.record.get_rank() && record.version.epoch >= written.epoch;
+}
+
+std::vector<Bytes> list_replaced_configurations(const KeyedRecord& entry, const Record& current) {
+  const std::string_view client_key = get_client_key(entry.key);
+  if (!client_key.starts_with(s3::kBucketKeyPrefix) || !entry.record.exists || !current.exists) return {};
+  const auto imported_bucket = s3::decode_stored<s3::BucketMetadata>(entry.record.metadata);
+  const auto bucket = s3::decode_stored<s3::BucketMetadata>(current.metadata);
+  if (!imported_bucket.ok() || !bucket.ok() || imported_bucket->creation_time == bucket->creation_time) return {};
+  const std::string name(client_key.substr(s3::kBucketKeyPrefix.size()));
+  std::vector<Bytes> keys;
+  using enum s3::ConfigurationKind;
+  for (const s3::ConfigurationKind kind : {kAcl, kCors, kLifecycle, kTags})
+    keys.push_back(entry.key.substr(0, sizeof(TenantId)) +
+                   s3::make_configuration_key({kind, name, bucket->creation_time}));
+  return keys;
 }
 
 ImportStage get_import_stage(std::string_view key, const Record& record) {
   if (is_tail_stripe_key(key)) return record.metadata.empty() ? ImportStage::kOtherTailStripe : ImportStage::kAnchor;
-  return get_client_key(key).starts_with(s3::kPartKeyPrefix) ? ImportStage::kPart : ImportStage::kIndependent;
+  const std::string_view client_key = get_client_key(key);
+  if (client_key.starts_with(s3::kBucketKeyPrefix) || client_key.starts_with(s3::kConfigurationKeyPrefix))
+    return ImportStage::kBucket;
+  return client_key.starts_with(s3::kPartKeyPrefix) ? ImportStage::kPart : ImportStage::kIndependent;
 }
 
-Task<Result<bool>> check_referenced(MapClient& maps, const KeyedRecord& entry, TimePoint deadline) {
+Task<Result<bool>> ReferenceChecker::check_referenced(const KeyedRecord& entry, TimePoint deadline) {
   const ImportStage stage = get_import_stage(entry.key, entry.record);
-  if (stage == ImportStage::kIndependent) co_return false;
-  co_return co_await (stage == ImportStage::kPart ? check_part : check_tail_stripe)(maps, entry, deadline);
+  if (stage <= ImportStage::kIndependent) co_return false;
+  if (stage == ImportStage::kPart) co_return co_await check_part(entry, deadline);
+  co_return co_await check_tail_stripe(maps_, entry, deadline);
+}
+
+// The upload's other attempts and parts are garbage.
+Task<Result<bool>> ReferenceChecker::check_part(const KeyedRecord& part, TimePoint deadline) {
+  const Result<s3::PartKey> part_key = s3::parse_part_key(get_client_key(part.key));
+  const auto metadata = s3::decode_stored<s3::PartMetadata>(part.record.metadata);
+  if (!part_key.ok() || !metadata.ok()) co_return false;
+  const Bytes object_key = part.key.substr(0, sizeof(TenantId)) + s3::make_object_key(metadata->object);
+  const Result<Lookup> lookup = co_await look_up_record(maps_, object_key, {.deadline = deadline});
+  if (!lookup.ok()) co_return lookup.status();
+  const Record& record = lookup->record;
+  const auto object = s3::decode_stored<s3::ObjectMetadata>(record.metadata);
+  if (!record.exists || !object.ok() || object->part_count == 0 || object->upload_id != part_key->upload_id)
+    co_return false;
+  if (!attempt_ids_.contains(record.version)) {
+    const Result<s3::Manifest> manifest = co_await read_manifest(maps_, object_key, record, deadline);
+    if (!manifest.ok()) co_return manifest.status();
+    if (attempt_count_ > kMaxCachedAttemptCount) {
+      attempt_ids_.clear();
+      attempt_count_ = 0;
+    }
+    attempt_count_ += manifest->size();
+    std::set<s3::UniqueId>& ids = attempt_ids_[record.version];
+    for (const s3::ManifestEntry& entry : *manifest) ids.insert(entry.attempt_id);
+  }
+  co_return attempt_ids_[record.version].contains(part_key->attempt_id);
 }
 
 bool TenantFilter::accept_key(std::string_view key) {

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <string_view>
+#include <vector>
 
 #include "base/task.h"
 #include "control/client/map_client.h"
 #include "control/client/tenant_replica.h"
+#include "server/s3/schema.h"
 #include "storage/protocol/record_reader.h"
 #include "storage/store/record.h"
 
@@ -15,16 +18,36 @@ namespace tierq {
 // False for the state of conditional writes, and for deletions that other keys depend on.
 bool is_importable(const KeyedRecord& entry);
 
-// Whether the write of `record` is later than all that `lookup` has found of its key.
-bool is_missing_record(const ClusterMap& map, const Record& record, const Lookup& lookup);
+// Whether the write of `record` is later than all that `lookup` has found of `key`.
+bool is_missing_record(const ClusterMap& map, std::string_view key, const Record& record, const Lookup& lookup);
 
-// A record is garbage unless the cluster has the one that refers to it, which is of an earlier stage.
-enum class ImportStage : std::uint8_t { kIndependent, kPart, kAnchor, kOtherTailStripe };
+// If `entry` and `current` are the records of two buckets with one name, the keys of the configurations of `current`.
+// Otherwise empty.
+std::vector<Bytes> list_replaced_configurations(const KeyedRecord& entry, const Record& current);
+
+// A record is garbage unless the cluster has the one that refers to it, which is of an earlier stage. Buckets and their
+// configurations come first, so that no revoked ACL or rule applies to an imported object.
+enum class ImportStage : std::uint8_t { kBucket, kIndependent, kPart, kAnchor, kOtherTailStripe };
 
 ImportStage get_import_stage(std::string_view key, const Record& record);
 
-// Whether the cluster has the object that `entry` is a part or a tail stripe of. False for any other record.
-Task<Result<bool>> check_referenced(MapClient& maps, const KeyedRecord& entry, TimePoint deadline);
+// Finds the objects that need a part or a tail stripe.
+class ReferenceChecker {
+ public:
+  explicit ReferenceChecker(MapClient& maps) : maps_(maps) {}
+
+  // Whether the cluster has the object that `entry` is a part or a tail stripe of. False for any other record.
+  Task<Result<bool>> check_referenced(const KeyedRecord& entry, TimePoint deadline);
+
+ private:
+  Task<Result<bool>> check_part(const KeyedRecord& part, TimePoint deadline);
+
+  MapClient& maps_;
+
+  // The attempts that the recently read manifests name, by the manifest's version. An upload has up to 10,000 parts.
+  std::map<Version, std::set<s3::UniqueId>> attempt_ids_;
+  std::size_t attempt_count_ = 0;
+};
 
 // Compares a volume's tenant table with the cluster's. After a rollback of etcd, one id can name two tenants.
 class TenantFilter {

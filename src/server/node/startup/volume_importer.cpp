@@ -7,9 +7,9 @@
 #include "net/rpc/call.h"
 #include "runtime/concurrent_loop.h"
 #include "server/node/startup/feed_journal.h"
+#include "server/node/startup/import_commit.h"
 #include "server/node/startup/import_filter.h"
 #include "server/node/startup/voted_epoch_table.h"
-#include "storage/protocol/commit_round.h"
 #include "storage/protocol/import_messages.h"
 #include "storage/protocol/record_reader.h"
 #include "storage/store/node_metadata.h"
@@ -51,6 +51,19 @@ StoredTenantTable load_stored_tenants(Runtime& runtime, const ClusterAccess& acc
   return {std::move(sink.table), journal.load_cursor().value_or(reader.get_cursor())};
 }
 
+// Whether a third volume may have voted in `slot` between its member in `stored_group` and its member in `group`.
+// The earlier one then lacks writes that count as stored in the slot.
+bool is_superseded(const Group& group, std::size_t slot, const Group& stored_group) {
+  const Backfill* last = nullptr;
+  for (const Backfill& backfill : group.backfills) {
+    if (backfill.slot == slot && (last == nullptr || backfill.source_join_epoch >= last->source_join_epoch))
+      last = &backfill;
+  }
+  if (last == nullptr) return group.join_epochs[slot] != stored_group.join_epochs[slot];
+  return last->source_join_epoch == 0 ? last->source != stored_group.disks[slot]
+                                      : last->source_join_epoch != stored_group.join_epochs[slot];
+}
+
 class VolumeImporter {
  public:
   VolumeImporter(MapClient& maps, Storage& volume, StoredMap stored, TenantFilter tenants, ImportOptions options)
@@ -70,8 +83,8 @@ class VolumeImporter {
         const std::optional<std::size_t> slot = get_stored_group(group).find_slot(metadata.node_id);
         if (slot && !co_await check_quorum(group)) count_failure(co_await restore_group(group, *slot));
       }
-      for (const ImportStage stage :
-           {ImportStage::kIndependent, ImportStage::kPart, ImportStage::kAnchor, ImportStage::kOtherTailStripe})
+      for (const ImportStage stage : {ImportStage::kBucket, ImportStage::kIndependent, ImportStage::kPart,
+                                      ImportStage::kAnchor, ImportStage::kOtherTailStripe})
         co_await import_records(stage);
     }
     for (std::size_t index = 0; index < metadata.store_ids.size(); ++index)
@@ -133,6 +146,10 @@ class VolumeImporter {
     if (membership_interval.join_epoch != stored_.map.creation_epoch &&
         !records_.has_sync_marker(membership_interval).value_or(false))
       co_return absl::OkStatus();  // The volume has never caught up.
+    if (is_superseded(get_map().groups[group], slot, get_stored_group(group))) {
+      ++result_.superseded_group_count;
+      co_return absl::OkStatus();
+    }
     // A repetition could not add the old keys that a restored group lacks: they would look deleted.
     const Result<bool> is_ambiguous = check_ambiguous_records(membership_interval);
     if (is_ambiguous.value_or(true)) co_return is_ambiguous.status();
@@ -194,11 +211,11 @@ class VolumeImporter {
     if (!is_importable(entry) || !tenants_.accept_key(entry.key)) co_return absl::OkStatus();
     const Result<Lookup> lookup = co_await look_up_record(maps_, entry.key, {.deadline = get_deadline()});
     if (!lookup.ok()) co_return lookup.status();
-    const bool is_missing = is_missing_record(get_map(), entry.record, *lookup);
+    const bool is_missing = is_missing_record(get_map(), entry.key, entry.record, *lookup);
     if (!is_missing) {
       if (lookup->record.exists) co_return absl::OkStatus();
       // The key was deleted, or is too old to tell. That is final unless an object needs it.
-      const Result<bool> is_referenced = co_await check_referenced(maps_, entry, get_deadline());
+      const Result<bool> is_referenced = co_await references_.check_referenced(entry, get_deadline());
       if (!is_referenced.value_or(false)) co_return is_referenced.status();
       if (lookup->record.is_tombstone()) {
         co_return absl::UnavailableError(
@@ -214,15 +231,10 @@ class VolumeImporter {
         co_return absl::OkStatus();
       }
     }
-    const CommitRecord request{.key = entry.key,
-                               .group_epoch = lookup->group_epoch,
-                               .record = entry.record,
-                               .is_write_back = true,
-                               .is_referenced = !is_missing};
-    CommitRound round(maps_, request, {});
-    const Status status = co_await round.collect_votes(kCommitQuorum, get_deadline());
-    if (status.ok()) ++result_.record_count;
-    co_return status;
+    const Result<bool> is_committed =
+        co_await commit_imported_record(maps_, entry, *lookup, /*is_referenced=*/!is_missing, get_deadline());
+    if (is_committed.value_or(false)) ++result_.record_count;
+    co_return is_committed.status();
   }
 
   Task<> import_shards(ShardCatalog shards) {
@@ -257,7 +269,8 @@ class VolumeImporter {
       const Result<Lookup> lookup = co_await look_up_record(maps_, id.key, {.deadline = get_deadline()});
       if (!lookup.ok()) co_return lookup.status();
       // The record of a later version may be on a volume that is imported next.
-      if (lookup->record.version != id.version && !is_missing_record(get_map(), {.version = id.version}, *lookup))
+      if (lookup->record.version != id.version &&
+          !is_missing_record(get_map(), id.key, {.version = id.version}, *lookup))
         co_return absl::OkStatus();
     }
     const Result<Shard> shard = shards.read_entry(entry);
@@ -308,6 +321,7 @@ class VolumeImporter {
   StoredMap stored_;
   TenantFilter tenants_;
   ImportOptions options_;
+  ReferenceChecker references_{maps_};
   std::map<GroupId, bool> has_quorum_;
   ImportResult result_;
 };

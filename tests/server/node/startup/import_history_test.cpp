@@ -155,22 +155,54 @@ TEST_F(UnconfirmedImportTest, FailsWhileTheCollectedTailStripesOfAnObjectHaveTom
   expect_ok(client_->read_key(0).status());
 }
 
-TEST_F(LateImportTest, RestoresOnlyThePartsOfTheUploadThatTheObjectNames) {
-  const s3::ObjectName name{"bucket", "key"};
-  const auto make_part_key = [](std::uint64_t upload) { return s3::make_part_key({{.time = upload}, 1, {}}); };
-  expect_ok(write_object(tenant_, s3::make_object_key(name)));
-  run_for(10ms);
-  const std::vector<SimDisk> volumes = roll_back_cluster([&] {
-    for (const std::uint64_t upload : {1, 2})
-      expect_ok(write_object(tenant_, make_part_key(upload), s3::encode_stored(s3::PartMetadata{.object = name})));
+class PartImportTest : public LateImportTest {
+ protected:
+  static Bytes make_part_key(std::uint64_t upload, std::uint64_t attempt) {
+    return s3::make_part_key({{.time = upload}, 1, {.time = attempt}});
+  }
+
+  // Two uploads have two attempts of their part. The object names the second of each.
+  void write_uploads() {
+    for (const std::uint64_t index : {0, 1, 2, 3}) {
+      const Bytes key = make_part_key(1 + (index / 2), 1 + (index % 2));
+      expect_ok(write_object(tenant_, key, s3::encode_stored(s3::PartMetadata{.object = name_})));
+    }
+    const Bytes manifest = s3::encode_stored(s3::Manifest{{.part_number = 1, .attempt_id = {.time = 2}}});
+    const auto writer = run_task(get_objects().create_object(make_context(), s3::make_object_key(name_),
+                                                             Layout::for_size(manifest.size())))
+                            .value();
+    expect_ok(run_task(writer->write_stripe(0, manifest, get_deadline())));
     const s3::ObjectMetadata metadata{.part_count = 1, .upload_id = {.time = 2}};
-    expect_ok(write_object(tenant_, s3::make_object_key(name), s3::encode_stored(metadata)));
-  });
+    expect_ok(run_task(writer->commit(s3::encode_stored(metadata), get_deadline())));
+  }
+
+  Status find_part(std::uint64_t upload, std::uint64_t attempt) {
+    return run_task(get_objects().head_object(make_context(), make_part_key(upload, attempt))).status();
+  }
+
+  s3::ObjectName name_{"bucket", "key"};
+};
+
+TEST_F(PartImportTest, RestoresOnlyThePartsThatTheManifestNames) {
+  expect_ok(write_object(tenant_, s3::make_object_key(name_)));
+  run_for(10ms);
+  const std::vector<SimDisk> volumes = roll_back_cluster([&] { write_uploads(); });
   wait_until_purged();
   expect_ok(mistakes_->import_volumes(volumes));
-  EXPECT_TRUE(absl::IsNotFound(run_task(get_objects().head_object(make_context(), make_part_key(1))).status()));
-  expect_ok(run_task(get_objects().head_object(make_context(), make_part_key(2))).status());
+  EXPECT_TRUE(absl::IsNotFound(find_part(1, 2)));
+  EXPECT_TRUE(absl::IsNotFound(find_part(2, 1)));
+  expect_ok(find_part(2, 2));
   expect_whole();
+}
+
+TEST_F(PartImportTest, RevivesNoCollectedAttemptInAHealthyCluster) {
+  write_uploads();
+  run_for(1s);
+  const SimDisk volume = cluster_->get_node_disk(0);
+  expect_ok(run_task(get_objects().delete_object(make_context(), make_part_key(2, 1))));
+  expect_ok(mistakes_->import_volume(volume).value().first_error);
+  wait_until_purged();
+  EXPECT_EQ(mistakes_->import_volume(volume).value().record_count, 0);
 }
 
 // The parameters are whether the first imports lack `--tenant-id`, as they do until their error has asked for it, and

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "server/node/startup/volume_fixture.h"
+#include "storage/campaign/operator_mistakes.h"
 #include "storage/protocol/acknowledged_writes.h"
 
 namespace tierq {
@@ -97,6 +98,15 @@ class UnnoticedRollbackTest : public VolumeFixture {
     ASSERT_EQ(read_value(), "old");
   }
 
+  void abandon_lost_groups() {
+    run_for(15s);
+    std::vector<GroupId> ids;
+    const std::vector<LostGroup> lost_groups = run_task(cluster_->get_admin().list_lost_groups()).value();
+    std::ranges::transform(lost_groups, std::back_inserter(ids), &LostGroup::id);
+    expect_ok(run_task(cluster_->get_admin().abandon_groups(ids)));
+    run_for(15s);
+  }
+
   bool has_confirmed_tombstone(NodeId node) {
     const Bytes prefix = make_storage_key(KeySpace::kRecord);
     bool is_found = false;
@@ -158,17 +168,40 @@ TEST_F(UnnoticedRollbackTest, AFormerMemberRevivesNoDeletedObjectOfAnAbandonedGr
   for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
     if (node != former_member) restart_node(node, RestartDisk::kEmpty);
   }
-  run_for(15s);
-  std::vector<GroupId> ids;
-  const std::vector<LostGroup> lost_groups = run_task(cluster_->get_admin().list_lost_groups()).value();
-  std::ranges::transform(lost_groups, std::back_inserter(ids), &LostGroup::id);
-  expect_ok(run_task(cluster_->get_admin().abandon_groups(ids)));
-  run_for(15s);
+  abandon_lost_groups();
   ASSERT_EQ(read_value(), kDeleted);
 
   start_current_volumes();
   run_for(30s);
   EXPECT_EQ(read_value(), kDeleted);
+}
+
+// Two survivors have missed the write, and its only other holder returns after the abandonment.
+TEST_F(UnnoticedRollbackTest, AFormerMemberKeepsTheLastCopyOfAnAbandonedGroupForAnImport) {
+  shorten_collection();
+  config_.node_count = kGroupSize + 1;
+  start_and_save_snapshots({0});
+  const NodeId holder = current_nodes_.front();
+  const std::set<NodeId> survivors{snapshot_nodes_.front(), snapshot_nodes_.back()};
+  for (const NodeId node : survivors) kill_node(node);
+  write_value("new");
+  stop_members_and_writer();
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+    if (node != holder) restart_node(node, survivors.contains(node) ? RestartDisk::kSame : RestartDisk::kEmpty);
+  }
+  run_for(10s);
+  expect_ok(run_task(cluster_->get_admin().change_node(holder, NodeAction::kDeclareLost)));
+  abandon_lost_groups();
+  // Their lost shards would keep the slots incomplete, and so the holder a migration source.
+  for (std::uint32_t key = 0; key < kKeyCount; ++key) expect_ok(client_->delete_key(key));
+  start_current_volumes();
+  run_for(90s);
+  ASSERT_NE(read_value(), "new");
+  ASSERT_TRUE(std::ranges::all_of(fetch_map().groups, [](const Group& group) { return group.backfills.empty(); }));
+
+  kill_node(holder);
+  expect_ok(campaign::OperatorMistakes(*cluster_).import_volumes({cluster_->get_node_disk(holder)}));
+  EXPECT_EQ(read_value(), "new");
 }
 
 TEST_F(UnnoticedRollbackTest, SixSnapshotsNeverStopWaitingForThreeSilentHolders) {
@@ -241,6 +274,24 @@ TEST_F(FormerHolderTest, HandsOverASmallObjectWithItsCopy) {
   write_value("new");
   EXPECT_EQ(read_after_return(), "new");
   expect_whole();
+}
+
+TEST_F(FormerHolderTest, HandsOverAWriteAfterTheWriteTimeout) {
+  shorten_collection();
+  start_and_save_snapshots();
+  write_value("new");
+  EXPECT_EQ(read_after_return(), "new");
+}
+
+TEST_F(FormerHolderTest, HandsOverAnUnconfirmedDelete) {
+  start_and_save_snapshots();
+  delete_value();
+  stop_members_and_writer();
+  clear_current_confirmations();
+  replace_current_members();
+  start_current_volumes();
+  run_for(30s);
+  EXPECT_EQ(read_value(), kDeleted);
 }
 
 TEST_F(FormerHolderTest, AddsItsCopyToARecordThatAnotherHasHandedOver) {
@@ -382,30 +433,6 @@ TEST_F(KnownIssueErasedRecord, AnUnconfirmedWriteSurvivesOnMembersThatReturnAfte
   run_for(30s);
   start_current_volumes();
   run_for(10s);
-  expect_stale_read(read_value());
-}
-
-TEST_F(KnownIssueErasedRecord, AWriteSurvivesOnFormerHoldersThatReturnAfterTheWriteTimeout) {
-  shorten_collection();
-  config_.node_count = kGroupSize + 2;
-  start_and_save_snapshots();
-  write_value("new");
-  stop_members_and_writer();
-  replace_current_members();
-  start_current_volumes();
-  run_for(30s);
-  expect_stale_read(read_value());
-}
-
-TEST_F(KnownIssueErasedRecord, AnUnconfirmedDeleteSurvivesOnFormerMembers) {
-  config_.node_count = kGroupSize + 2;
-  start_and_save_snapshots();
-  delete_value();
-  stop_members_and_writer();
-  clear_current_confirmations();
-  replace_current_members();
-  start_current_volumes();
-  run_for(30s);
   expect_stale_read(read_value());
 }
 
