@@ -34,6 +34,7 @@ class MemoryObjectService final : public ObjectService {
   Task<Result<ListPage>> list_objects(RequestContext context, ListRange range, std::uint32_t max_count) override;
 
   Status check_queue_space(TenantId /*tenant*/, ClassIndex /*traffic_class*/) override { return queue_status; }
+  void record_outcome(RequestOutcome outcome) override { last_outcome = outcome; }
   ResourceScheduler& get_resources() override { return resources_; }
   [[nodiscard]] WriteEpochs get_write_epochs() const override;
   [[nodiscard]] bool is_listing_available() const override { return has_all_quorums; }
@@ -42,10 +43,7 @@ class MemoryObjectService final : public ObjectService {
   [[nodiscard]] Epoch get_abandonment_epoch(TenantId /*tenant*/, std::string_view /*key*/) const override {
     return abandonment_epoch;
   }
-  [[nodiscard]] bool has_quota(TenantId /*tenant*/) const override { return has_quotas; }
-  [[nodiscard]] bool is_usage_counted(TenantId /*tenant*/, TimePoint /*time*/) const override {
-    return !has_frozen_groups;
-  }
+  [[nodiscard]] bool is_usage_uncertain(TenantId /*tenant*/) const override { return has_uncertain_usage; }
   Task<std::vector<OverdueCollection>> take_overdue_collections() override;
 
   Record get_record(TenantId tenant, const Bytes& key);  // Also a tombstone.
@@ -57,11 +55,11 @@ class MemoryObjectService final : public ObjectService {
   }
 
   Status queue_status;
+  std::optional<RequestOutcome> last_outcome;
   bool has_all_quorums = true;
   bool is_finalized = true;
   Epoch abandonment_epoch = 0;  // Of every group.
-  bool has_quotas = false;
-  bool has_frozen_groups = false;
+  bool has_uncertain_usage = false;
   Duration part_restoration_duration{};  // Of all parts of one object.
   Duration write_timeout = 1h;  // An epoch lasts this long, and is then settled. Change it only in the first epoch.
 
@@ -95,6 +93,7 @@ class MemoryObjectService final : public ObjectService {
   std::map<std::pair<TenantId, Bytes>, Rank> ranks_;
   std::map<std::pair<TenantId, Bytes>, Bytes> tombstone_metadata_;
   std::map<std::pair<TenantId, Bytes>, TimePoint> collection_due_times_;
+  std::map<std::pair<TenantId, Bytes>, std::uint64_t> claimed_counters_;
   std::uint64_t write_count_ = 0;
   ResourceScheduler resources_;
   std::size_t concurrent_step_count_ = 0;

@@ -5,16 +5,10 @@
 
 #include "control/client/controller_link.h"
 #include "runtime/signal.h"
-#include "storage/store/dirty_flag.h"
+#include "storage/store/key_location.h"
 
 namespace tierq {
 namespace {
-
-// Bounds what a tenant can write beyond its quota. A change of the keeper takes less.
-constexpr Duration kMaxLedgerAge = 4s;
-
-// The keeper selects the members whose counters it reads at most this long before the time of a measurement.
-constexpr Duration kMaxSurveyDuration = 2s;
 
 constexpr Duration kMaxWaitTime = 5s;
 constexpr Duration kRetryDelay = 50ms;
@@ -26,7 +20,7 @@ QuotaGuard::QuotaGuard(MapClient& maps, const TenantClient& tenants)
       tenants_(tenants),
       runtime_(maps.get_client().get_runtime()),
       reader_(maps.get_client(), maps.get_map(), std::bind_front(&MapClient::get_node_peer, &maps),
-              std::bind_front(&QuotaGuard::update_frozen_times, this)) {}
+              std::bind_front(&QuotaGuard::handle_new_ledger, this)) {}
 
 bool QuotaGuard::has_recent_ledger() const { return reader_.get_measurement_time() >= runtime_.now() - kMaxLedgerAge; }
 
@@ -43,10 +37,6 @@ void QuotaGuard::handle_tenant_change() {
   reader_.start_polling([this] { return maps_.get_controller_link().get_peer(); });
 }
 
-bool QuotaGuard::has_counted_all_groups(TimePoint time) const {
-  return reader_.get_ledger().frozen.empty() && reader_.get_measurement_time() >= time + kMaxSurveyDuration;
-}
-
 Task<Status> QuotaGuard::wait_for_ledger(const RequestContext& context, std::uint64_t key_hash) {
   const TimePoint deadline = std::min(context.deadline, runtime_.now() + kMaxWaitTime);
   for (Duration delay = 1ms; needs_ledger(context, key_hash); delay = std::min(2 * delay, kRetryDelay)) {
@@ -60,18 +50,20 @@ Task<Status> QuotaGuard::wait_for_ledger(const RequestContext& context, std::uin
 
 Status QuotaGuard::check_quota(const RequestContext& context) const {
   const std::optional<std::uint64_t> quota = tenants_.find_quota(context.tenant);
+  if (context.is_quota_exempt || !quota) return absl::OkStatus();
   const UsageLedger& ledger = reader_.get_ledger();
-  if (context.is_quota_exempt || !quota || std::cmp_less(ledger.get_byte_count(context.tenant), *quota))
-    return absl::OkStatus();
-  const auto has_flag = [&](DirtyFlagKind kind) {
-    return ledger.get_byte_count(get_flag_counter_id(context.tenant, kind)) > 0;
-  };
-  if (has_flag(DirtyFlagKind::kStalled) || (has_flag(DirtyFlagKind::kPending) && !ledger.frozen.empty())) {
-    return absl::UnavailableError(
-        "the tenant's storage quota is used up, but that may include deleted or replaced parts, whose size is unknown "
-        "until all groups are available; retry later");
-  }
-  return absl::OutOfRangeError("the tenant has reached its storage quota; delete objects or have the quota raised");
+  return evaluator_.check_quota(context.tenant, *quota, {ledger, reader_.get_measurement_time()},
+                                maps_.get_map().get_initial_group_count() << ledger.split_count, runtime_.now());
+}
+
+bool QuotaGuard::is_usage_uncertain(TenantId tenant) const {
+  const std::optional<std::uint64_t> quota = tenants_.find_quota(tenant);
+  return quota && QuotaEvaluator::is_usage_uncertain(tenant, *quota, reader_.get_ledger());
+}
+
+void QuotaGuard::handle_new_ledger(const UsageLedger& ledger) {
+  evaluator_.add_ledger({reader_.get_ledger(), reader_.get_measurement_time()}, ledger);
+  update_frozen_times(ledger);
 }
 
 void QuotaGuard::update_frozen_times(const UsageLedger& ledger) {
