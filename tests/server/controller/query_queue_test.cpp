@@ -41,6 +41,19 @@ class LeaderLoadTest : public ControllerTest {
     }
   }
 
+  Task<> request_confirmed_status(rpc::Peer& leader) {
+    const auto reply = co_await rpc::call(leader, control::GetStatus{.needs_confirmation = true}, kNever);
+    reply_count_ += reply.ok() && reply->silent_node_count == 0 ? 1 : 0;
+  }
+
+  Task<> request_confirmed_statuses(rpc::Peer& leader) {
+    TaskScope requests;
+    while (true) {
+      requests.spawn(request_confirmed_status(leader));
+      co_await sleep_for(simulator_.get_supervisor(), 5ms);
+    }
+  }
+
   rpc::Peer& get_leader_peer() { return client_.get_peer(access_.controller_addresses[wait_for_leader()]); }
 
   rpc::Client client_{simulator_.get_supervisor(), access_.admin_token};
@@ -70,11 +83,7 @@ TEST_F(LeaderLoadTest, ConfirmedStatusesCostFewHeartbeats) {
     return simulator_.get_network().get_frame_count() - initial_count;
   };
   const std::uint64_t idle_count = count_frames();
-  for (int index = 0; index < 100; ++index) {
-    callers_.spawn(repeat_call(get_leader_peer(), control::GetStatus{.needs_confirmation = true}));
-    simulator_.run_for(7ms);
-  }
-  reply_count_ = 0;
+  callers_.spawn(request_confirmed_statuses(get_leader_peer()));
   // A call is two frames, and 2,500 extra heartbeats per second are allowed.
   const std::uint64_t frame_count = count_frames();
   EXPECT_LT(frame_count - (2 * reply_count_), idle_count + (2 * 2 * 2500));

@@ -50,7 +50,7 @@ TEST_F(LinkCapacityTest, RepairOntoANodeWithASlowLinkEnds) {
   start_cluster();
   for (int index = 0; index < 40; ++index) expect_ok(try_put(std::to_string(index), std::nullopt, kFullStripeLayout));
   expect_whole();
-  cluster_->get_node_process(0).set_link_capacity({.bits_per_second = 10e6});
+  cluster_->get_node_process(0).set_link_capacity({.bits_per_second = 10e6, .queue_length = 100});
   kill_node(10);
   run_for(config_.controller.out_timeout + 2s);
   expect_ok(cluster_->wait_until_settled(40s));
