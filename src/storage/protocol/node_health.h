@@ -33,7 +33,7 @@ inline bool is_node_late(MapClient& maps, NodeId node) {
 // A late node whose socket is full gets no more than it must, since its queue would grow without a bound.
 inline bool check_node_usable(MapClient& maps, NodeId node) {
   return maps.get_map().nodes[node].up && check_node_responsive(maps, node) &&
-         !(is_node_late(maps, node) && maps.get_node_peer(node).get_send_backlog() > 0);
+         (!is_node_late(maps, node) || maps.get_node_peer(node).get_send_backlog() == 0);
 }
 
 inline bool check_disk_usable(MapClient& maps, DiskId disk) {

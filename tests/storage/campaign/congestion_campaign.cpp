@@ -64,6 +64,7 @@ class CongestionRounds {
 
   Status congest_nodes() {
     std::vector<SimProcess*> nodes;
+    nodes.reserve(cluster_.get_node_count());
     for (NodeId node = 0; node < cluster_.get_node_count(); ++node) nodes.push_back(&cluster_.get_node_process(node));
     random_.shuffle(nodes);
     nodes.resize(2);
