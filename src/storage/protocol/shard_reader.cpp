@@ -26,6 +26,9 @@ constexpr Duration kRepairOverdueSlack = 2s;
 // costs disk time, which a merely distant node does not justify.
 constexpr int kLateReadFactor = 10;
 
+// On a slow link, the next reply may wait for the shards of two stripes.
+constexpr int kMaxQueuedTransferCount = 2 * kGroupSize;
+
 // A holder whose reply is corrupt is asked again: it then marks a corrupt shard, or resends an intact one.
 constexpr int kMaxMismatchCount = 3;
 
@@ -181,6 +184,7 @@ class ReadRound {
 
   void accept_outcome(std::uint32_t tag, Result<ReadShard::ReplyView>&& reply) {
     ++outcome_count_;
+    outcome_time_ = runtime_.get_recent_time();
     outcome_signal_.notify();
     Read& read = reads_[tag];
     read.state = State::kFinished;
@@ -237,13 +241,16 @@ class ReadRound {
   }
 
   // On a slow link, the abandoned replies are probably queued behind the others. Another attempt would queue behind
-  // them all, and discard what has arrived.
+  // them all, and discard what has arrived. But a frame may have been lost, so the wait ends if no read finishes.
   [[nodiscard]] bool may_await_slow_link() const {
-    const auto is_slow = [this](const Read& read) {
-      return read.state != State::kUnused && maps_.get_node_peer(read.holder.location.disk.node).get_transfer_time() >=
-                                                 get_health_check_interval(maps_);
-    };
-    return std::ranges::count(reads_, State::kAbandoned, &Read::state) > 0 && std::ranges::any_of(reads_, is_slow);
+    if (std::ranges::count(reads_, State::kAbandoned, &Read::state) == 0) return false;
+    Duration transfer_time{};
+    for (const Read& read : reads_) {
+      if (read.state == State::kUnused) continue;
+      transfer_time = std::max(transfer_time, maps_.get_node_peer(read.holder.location.disk.node).get_transfer_time());
+    }
+    return transfer_time >= get_health_check_interval(maps_) &&
+           runtime_.now() - outcome_time_ < kMaxQueuedTransferCount * transfer_time;
   }
 
   [[nodiscard]] ShardMask find_reachable_shards() const {
@@ -274,6 +281,7 @@ class ReadRound {
   ShardSet& shards_;
   Status last_error_;
   std::size_t outcome_count_ = 0;
+  TimePoint outcome_time_ = runtime_.get_recent_time();  // Of the last outcome, or the start.
   Signal outcome_signal_;
   Calls calls_;
 };

@@ -52,6 +52,10 @@ foreach(seed RANGE 1 8)
                        PROPERTIES LABELS campaign)
 endforeach()
 
+# A read waits for a slow node, whose reply a short partition has lost.
+add_test(NAME FaultCampaign.congestion_seed_32 COMMAND fault_campaign --first-seed 32 --part congestion)
+set_tests_properties(FaultCampaign.congestion_seed_32 PROPERTIES LABELS campaign)
+
 foreach(part quotas parts garbage partitions interruptions)
   add_test(NAME FaultCampaign.${part} COMMAND fault_campaign --count 16 --part ${part})
   set_tests_properties(FaultCampaign.${part} PROPERTIES LABELS campaign)
