@@ -13,3 +13,4 @@ Each process has its own link, because processes on different threads share no s
 A link without a capacity draws no random number and adds no event, so existing runs keep their traces.
 
 `fault_campaign --part congestion` gives two nodes, and then a gateway, 2 to 100 Mbit/s with a queue of up to 2 s. It requires service to return on the same link.
+With the fixes switched off, three of seeds 1 to 8 fail. It also found two bugs beside the fixes (journal 2141 and 2142). Seeds 1 to 60 now pass.

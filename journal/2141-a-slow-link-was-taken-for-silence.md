@@ -22,6 +22,9 @@ No single change suffices:
 
 The GET still hedges three shards, within the retry budget.
 
+My first wait for abandoned replies had no bound. In seed 32 of the congestion campaign, a read waited until its deadline for a lost frame, because other transfers kept that node's link slow.
+The wait now ends if no read finishes in the time of 18 transfers.
+
 **Cost.** A node that dies during a slow transfer is avoided after twice the transfer's time, at most 4 s. If a process does nothing but a slow transfer, it notices a dead third node only at its next reply.
 A slow node keeps the repair slots that it has; moving them is not part of this fix.
 

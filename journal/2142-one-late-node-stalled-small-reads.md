@@ -17,6 +17,9 @@ Such a read is now repeated for free only after 400 ms.
 
 On real processes, at a load average of 100, 1 of 12,000 reads took 1.0 s, and the worst window completed 1,994 of 2,000.
 
+The congestion campaign found the same mistake in a write's last check of its holders (seed 12). It waited 8 s for any node that still answered other calls, and the write timed out.
+It now waits 1 s if twice as many others have answered promptly, and then counts the shards without that node.
+
 **Cost.** Every 2 s, the lookups that find the budget empty wait 40 ms for the node again.
 
-Test: `LinkCapacityTest.NodeWithACongestedLinkDelaysNoSmallRead`.
+Tests: `LinkCapacityTest.NodeWithACongestedLinkDelaysNoSmallRead`, `LinkCapacityTest.NodeWithALongQueueDelaysTheCheckOfAWriteOnlyBriefly`.

@@ -15,6 +15,11 @@ constexpr Duration kProbeTimeout = 500ms;
 // would add counts and restorations to a link that is already saturated.
 constexpr Duration kMaxQueueingDelay = 8s;
 
+// The delay is a node's own if at least twice as many others have answered, each in a quarter of the time. It is then
+// awaited only this long.
+constexpr Duration kMaxLateNodeDelay = 1s;
+constexpr int kLateFactor = 4;
+
 // A silent node is awaited for the time since the last check divided by this. A false suspicion costs a long write many
 // counts, whereas a short write has few to make and must not be delayed. It also gets twice the time of any reply.
 constexpr int kSilenceDivisor = 8;
@@ -77,17 +82,20 @@ Task<LossDetector::Replies> LossDetector::probe_nodes(absl::btree_set<NodeId> no
   TimePoint silence_deadline = start_time + std::min((start_time - check_time_) / kSilenceDivisor, kProbeTimeout);
   deadline = std::min(deadline, start_time + kMaxQueueingDelay);
   Replies replies;
+  Duration late_delay = kMaxLateNodeDelay;
   while (!nodes.empty()) {
     auto outcome =
         co_await calls.wait_for_outcome(std::min(deadline, runtime_.now() + get_health_check_interval(maps_)));
     if (!outcome) {
       const bool is_any_responsive = std::ranges::count_if(nodes, is_responsive) > 0;  // Pings all of them.
-      if (runtime_.now() >= deadline || (runtime_.now() >= silence_deadline && !is_any_responsive)) break;
+      const bool is_late = replies.size() >= 2 * nodes.size() && runtime_.now() - start_time >= late_delay;
+      if (runtime_.now() >= deadline || (runtime_.now() >= silence_deadline && !is_any_responsive) || is_late) break;
       continue;
     }
     const auto node = static_cast<NodeId>(outcome->tag);
     nodes.erase(node);
     const TimePoint now = runtime_.now();
+    late_delay = std::max(late_delay, kLateFactor * (now - start_time));
     if (outcome->result.ok()) silence_deadline = std::max(silence_deadline, now + (now - start_time));
     if (outcome->result.ok()) replies[node] = std::move(*outcome->result);
   }

@@ -32,6 +32,12 @@ foreach(seed RANGE 1 12)
                        PROPERTIES LABELS campaign)
 endforeach()
 
+# A write's check waits for a slow node, and a read for a reply of one that a short partition has lost.
+foreach(seed 12 32)
+  add_test(NAME FaultCampaign.congestion_seed_${seed} COMMAND fault_campaign --first-seed ${seed} --part congestion)
+  set_tests_properties(FaultCampaign.congestion_seed_${seed} PROPERTIES LABELS campaign)
+endforeach()
+
 foreach(seed RANGE 1 6)
   add_test(NAME FaultCampaign.reboots_seed_${seed} COMMAND fault_campaign --first-seed ${seed} --part reboots)
   set_tests_properties(FaultCampaign.reboots_seed_${seed} PROPERTIES LABELS campaign)
@@ -51,10 +57,6 @@ foreach(seed RANGE 1 8)
   set_tests_properties(FaultCampaign.configurations_seed_${seed} FaultCampaign.keys_seed_${seed}
                        PROPERTIES LABELS campaign)
 endforeach()
-
-# A read waits for a slow node, whose reply a short partition has lost.
-add_test(NAME FaultCampaign.congestion_seed_32 COMMAND fault_campaign --first-seed 32 --part congestion)
-set_tests_properties(FaultCampaign.congestion_seed_32 PROPERTIES LABELS campaign)
 
 foreach(part quotas parts garbage partitions interruptions)
   add_test(NAME FaultCampaign.${part} COMMAND fault_campaign --count 16 --part ${part})

@@ -65,6 +65,22 @@ TEST_F(LinkCapacityTest, MergesEndAtARoundTripAboveTheirTimeout) {
   EXPECT_TRUE(wait_until([&] { return is_redundant(fetch_status()); }));
 }
 
+TEST_F(LinkCapacityTest, NodeWithALongQueueDelaysTheCheckOfAWriteOnlyBriefly) {
+  start_cluster();
+  const Layout layout{100, 4 * kStripeSize};
+  const auto writer = run_task(get_objects().create_object(make_context(), "object", layout)).value();
+  for (std::uint32_t stripe = 0; stripe < layout.get_stripe_count(); ++stripe)
+    expect_ok(run_task(writer->write_stripe(stripe, Bytes(layout.get_stripe_size(stripe), 'x'), get_deadline())));
+  // The node takes about 10 s to receive its shards of these objects.
+  cluster_->get_node_process(0).set_link_capacity({.bits_per_second = 4e6, .queue_length = 10});
+  SimProcess& gateway = cluster_->get_gateway_process(0);
+  for (int index = 0; index < 25; ++index) gateway.spawn(write_object(std::to_string(index), kFullStripeLayout));
+  run_for(500ms);
+  const TimePoint start_time = gateway.now();
+  expect_ok(run_task(writer->commit({}, get_deadline())));
+  EXPECT_LT(to_seconds(gateway.now() - start_time), 3);
+}
+
 TEST_F(LinkCapacityTest, NodeWithACongestedLinkDelaysNoSmallRead) {
   start_with_small_objects();
   cluster_->get_node_process(0).set_link_capacity({.bits_per_second = 2e6, .queue_length = 200});
