@@ -43,7 +43,7 @@ If the gateway stops, the flag turns the answer into 503, and is offered after 5
 |---|---|---|---|---|
 | 16 | 11 | 7 | 5 | 3 |
 
-With the fixes of entries 2070 to 2075, seeds 1000-1509 pass.
+With the fixes of entries 2070 to 2075, seeds 1000-1509 and 5000-5499 pass. So do seeds 2000-2499 of the parts `quotas`, `parts` and `garbage`.
 
 ## Cost
 - An erasure makes one more lookup per key, but three commits per 16 keys instead of one conditional write per part. Its price is the same.
