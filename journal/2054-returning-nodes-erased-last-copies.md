@@ -12,7 +12,7 @@ Keeping every doubtful record needs an expiry, and is of use only if a tool can 
 |---|---|
 | It is from before `tombstone_epoch`, and the group has an older one. | Handed over. The older record proves that the key was not deleted and purged. |
 | It is an unconfirmed plain delete, and the key has no later version. | Handed over. It needs no shards, and a member that has kept its slot applies it too. |
-| The group may have been abandoned, or the record is from before a recovery. | Kept with its shards, and named in the log, until the key is written or imported. A key that the group lacks is kept until it looks deleted. |
+| The group may have been abandoned, or the record is from before a recovery. | Kept with its shards, and named in the log, until the key is written or imported. A key that the group lacks is kept until it looks deleted ([2057](2057-old-keys-of-an-abandoned-group.md)). |
 
 1815 rejected the first rule because every move after a restart of the cluster would look up all records. The node's voted epochs avoid that: only changes since its last vote count.
 

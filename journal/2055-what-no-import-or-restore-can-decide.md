@@ -11,8 +11,10 @@ The list of known bugs of 0.7.0 took these from the manual's limits. Each proof 
 
 A tombstone is that information, and `write_timeout` is its retention. A longer one moves the limit, and no finite one removes it.
 
-The proof leaves one narrower case, in which step 3 does not apply: an abandoned group knows of its loss. It could keep all its later tombstones until the operator says that no volume will turn up, which needs a purge epoch for each group and a new command.
-That was not built. Importing with `--latest` before the abandonment restores keys of any age.
+Writing the proof showed a loss that it does not cover: right after an abandonment, no tombstone is purged yet, but the import took every old key for deleted. [2057](2057-old-keys-of-an-abandoned-group.md) fixes that.
+
+Step 3 does not apply to an abandoned group, which knows of its loss. It could keep all its later tombstones until the operator says that no volume will turn up. That needs a purge epoch for each group and a new command, and was not built.
+Importing with `--latest` before the abandonment restores keys of any age, at any time.
 
 ## J9: a gateway repeats its last writes after a restore
 In run A, all volumes and etcd are rolled back by accident while a gateway runs. In run B, an operator does the same on purpose. Every process gets the same messages in both.

@@ -141,6 +141,7 @@ struct Group {
   // Of the last `tierq group abandon` in a finalized cluster. A record from before it may be an earlier state of its
   // key.
   Epoch abandonment_epoch = 0;
+  Epoch abandoned_tombstone_epoch = 0;  // The map's `tombstone_epoch` then, which a lost group keeps from advancing.
 
   // Returns no value if `node` is not a member.
   [[nodiscard]] std::optional<std::size_t> find_slot(NodeId node) const {

@@ -126,7 +126,7 @@ struct CommitRecord {
   // The sender lacks only this vote of a commit quorum, which the joining member of a moving slot may then give.
   bool is_last_vote = false;
 
-  // An import has found a current object that needs `record`, so its key was lost and not deleted.
+  // An import has found that the key was lost and not deleted, as when a current object needs `record`.
   bool is_referenced = false;
 
   // The write-back is of a record from an old volume. It may be outdated, and is checked like a first commit.

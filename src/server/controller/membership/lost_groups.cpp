@@ -62,7 +62,9 @@ Status abandon_groups(MapEditor& editor, const MemberReports& reports, const std
         group.backfills.push_back({.slot = slot, .source = group.disks[slot]});
     }
     for (Backfill& backfill : group.backfills) backfill.is_abandoned = true;
-    if (map.is_upgrade_finalized()) group.abandonment_epoch = editor.get_next_epoch();
+    if (!map.is_upgrade_finalized()) continue;
+    group.abandonment_epoch = editor.get_next_epoch();
+    group.abandoned_tombstone_epoch = map.tombstone_epoch;
   }
   return absl::OkStatus();
 }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "server/node/gc/record_handover.h"
+#include "server/node/startup/import_filter.h"
 
 namespace tierq {
 namespace {
@@ -15,7 +16,16 @@ std::optional<MembershipInterval> find_current_interval(const NodeState& node, G
   return MembershipInterval{group_id, group.join_epochs[*slot]};
 }
 
+void log_kept_records(const NodeState& node, GroupId group) {
+  node.runtime.get_logger().warn(
+      "keeping records that group {} may have lost, for `tierq node import --latest` of this volume", group);
+}
+
 Task<> erase_membership_interval(NodeState node, MembershipInterval membership_interval) {
+  if (has_abandoned_keys(node.maps.get_map(), node.storage, node.records, membership_interval)) {
+    log_kept_records(node, membership_interval.group);
+    co_return;
+  }
   std::size_t kept_count = 0;
   for (std::optional<Bytes> begin = Bytes(); begin;) {
     const Result<RecordPage> page = node.records.scan_records(membership_interval, *begin, kStepSize);
@@ -38,11 +48,7 @@ Task<> erase_membership_interval(NodeState node, MembershipInterval membership_i
     begin = page->next_key;
     co_await sleep_for(node.runtime, begin ? kSlowStepInterval : kStepInterval);
   }
-  if (kept_count > 0) {
-    node.runtime.get_logger().warn(
-        "keeping {} records that group {} has lost, for `tierq node import` of this node's volume", kept_count,
-        membership_interval.group);
-  }
+  if (kept_count > 0) log_kept_records(node, membership_interval.group);
   node.records.get_recent_changes().clear_membership_interval(membership_interval);
 }
 

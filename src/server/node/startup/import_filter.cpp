@@ -3,10 +3,12 @@
 #include <fmt/core.h>
 
 #include "runtime/storage_keys.h"
+#include "server/node/startup/voted_epoch_table.h"
 #include "server/s3/bucket/configuration.h"
 #include "storage/protocol/consensus_key.h"
 #include "storage/protocol/shard_reader.h"
 #include "storage/store/collection_entry.h"
+#include "storage/store/key_location.h"
 #include "storage/store/tail_stripe.h"
 
 namespace tierq {
@@ -77,6 +79,25 @@ bool is_missing_record(const ClusterMap& map, std::string_view key, const Record
   const bool is_cursor = lookup.record.exists && is_lifecycle_key(key);
   const Version written = is_cursor ? lookup.record.get_rank().position.base : lookup.record.version;
   return record.get_rank() > lookup.record.get_rank() && record.version.epoch >= written.epoch;
+}
+
+bool has_abandoned_keys(const ClusterMap& map, Storage& volume, RecordStore& records,
+                        MembershipInterval membership_interval) {
+  const Group& group = map.groups[membership_interval.group];
+  if (group.abandonment_epoch <= membership_interval.join_epoch || group.abandonment_epoch < map.tombstone_epoch)
+    return false;
+  // The voted epochs are those of the last membership interval that has caught up.
+  const Result<std::optional<Epoch>> marker = records.find_sync_marker(membership_interval.group);
+  const VotedEpochs voted = load_voted_epochs(volume, records.get_layout(), membership_interval.group);
+  return marker.ok() && marker->value_or(map.creation_epoch) == membership_interval.join_epoch &&
+         voted != VotedEpochs() && voted.min_write_epoch >= group.abandoned_tombstone_epoch;
+}
+
+bool is_abandoned_key(const ClusterMap& map, const KeyedRecord& entry, const Lookup& lookup) {
+  const Epoch abandonment_epoch = map.groups[KeyLocation(entry.key, map.groups.size()).get_group()].abandonment_epoch;
+  return lookup.record.version == Version{} && entry.record.exists && entry.record.version.epoch < abandonment_epoch &&
+         map.tombstone_epoch <= abandonment_epoch &&
+         get_import_stage(entry.key, entry.record) <= ImportStage::kIndependent;
 }
 
 std::vector<Bytes> list_replaced_configurations(const KeyedRecord& entry, const Record& current) {

@@ -10,7 +10,7 @@
 #include "control/client/tenant_replica.h"
 #include "server/s3/schema.h"
 #include "storage/protocol/record_reader.h"
-#include "storage/store/record.h"
+#include "storage/store/record_store.h"
 
 // Which records of an old volume an import may add; see docs/operators/recovery.md, "Use an old volume".
 namespace tierq {
@@ -20,6 +20,16 @@ bool is_importable(const KeyedRecord& entry);
 
 // Whether the write of `record` is later than all that `lookup` has found of `key`.
 bool is_missing_record(const ClusterMap& map, std::string_view key, const Record& record, const Lookup& lookup);
+
+// Whether a key of any age that `membership_interval` of `volume` has, and for which its group has no record, may have
+// been lost in the group's abandonment. That takes a volume that voted until the loss, and so has the earlier
+// deletions, and a group that still has the tombstones of all later ones.
+bool has_abandoned_keys(const ClusterMap& map, Storage& volume, RecordStore& records,
+                        MembershipInterval membership_interval);
+
+// Whether `entry`, of such a membership interval, is of a lost key. `map` must be as new as `lookup`. A part or a tail
+// stripe depends on its object instead.
+bool is_abandoned_key(const ClusterMap& map, const KeyedRecord& entry, const Lookup& lookup);
 
 // If `entry` and `current` are the records of two buckets with one name, the keys of the configurations of `current`.
 // Otherwise empty.

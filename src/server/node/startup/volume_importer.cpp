@@ -185,6 +185,8 @@ class VolumeImporter {
   }
 
   Task<> import_membership_interval(MembershipInterval membership_interval, ImportStage stage) {
+    const bool has_lost_keys =
+        options_.is_latest && has_abandoned_keys(get_map(), volume_, records_, membership_interval);
     for (std::optional<Bytes> begin = Bytes(); begin;) {
       Result<RecordPage> page = records_.scan_records(membership_interval, *begin, kPageSize);
       if (!page.ok()) {
@@ -193,7 +195,7 @@ class VolumeImporter {
       }
       std::erase_if(page->records,
                     [&](const KeyedRecord& entry) { return get_import_stage(entry.key, entry.record) != stage; });
-      const auto import_item = [&](std::size_t index) { return import_record(page->records[index]); };
+      const auto import_item = [&](std::size_t index) { return import_record(page->records[index], has_lost_keys); };
       co_await import_items(page->records.size(), import_item);
       begin = page->next_key;
     }
@@ -207,12 +209,17 @@ class VolumeImporter {
            (lookup.record.version != Version{} || record.version.epoch < get_map().min_write_epoch);
   }
 
-  Task<Status> import_record(const KeyedRecord& entry) {
+  Task<Status> import_record(const KeyedRecord& entry, bool has_lost_keys) {
     if (!is_importable(entry) || !tenants_.accept_key(entry.key)) co_return absl::OkStatus();
     const Result<Lookup> lookup = co_await look_up_record(maps_, entry.key, {.deadline = get_deadline()});
     if (!lookup.ok()) co_return lookup.status();
     const bool is_missing = is_missing_record(get_map(), entry.key, entry.record, *lookup);
-    if (!is_missing) {
+    for (const TimePoint deadline = get_deadline(); has_lost_keys && get_map().epoch < lookup->map_epoch;) {
+      if (runtime_.now() >= deadline)
+        co_return absl::UnavailableError("the nodes have a newer map than the controllers");
+      co_await sleep_for(runtime_, kMapPollInterval);
+    }
+    if (!is_missing && !(has_lost_keys && is_abandoned_key(get_map(), entry, *lookup))) {
       if (lookup->record.exists) co_return absl::OkStatus();
       // The key was deleted, or is too old to tell. That is final unless an object needs it.
       const Result<bool> is_referenced = co_await references_.check_referenced(entry, get_deadline());

@@ -98,6 +98,10 @@ class UnnoticedRollbackTest : public VolumeFixture {
     ASSERT_EQ(read_value(), "old");
   }
 
+  void delete_other_keys() {
+    for (std::uint32_t key = 0; key < kKeyCount; ++key) expect_ok(client_->delete_key(key));
+  }
+
   void abandon_lost_groups() {
     run_for(15s);
     std::vector<GroupId> ids;
@@ -193,7 +197,7 @@ TEST_F(UnnoticedRollbackTest, AFormerMemberKeepsTheLastCopyOfAnAbandonedGroupFor
   expect_ok(run_task(cluster_->get_admin().change_node(holder, NodeAction::kDeclareLost)));
   abandon_lost_groups();
   // Their lost shards would keep the slots incomplete, and so the holder a migration source.
-  for (std::uint32_t key = 0; key < kKeyCount; ++key) expect_ok(client_->delete_key(key));
+  delete_other_keys();
   start_current_volumes();
   run_for(90s);
   ASSERT_NE(read_value(), "new");
@@ -202,6 +206,71 @@ TEST_F(UnnoticedRollbackTest, AFormerMemberKeepsTheLastCopyOfAnAbandonedGroupFor
   kill_node(holder);
   expect_ok(campaign::OperatorMistakes(*cluster_).import_volumes({cluster_->get_node_disk(holder)}));
   EXPECT_EQ(read_value(), "new");
+}
+
+// The key is older than `tombstone_epoch`, and the only volume that has it is that of `holder_`.
+class AbandonedKeyTest : public UnnoticedRollbackTest {
+ protected:
+  AbandonedKeyTest() {
+    shorten_collection();
+    config_.controller.write_timeout = 60s;
+    config_.node_count = kGroupSize + 1;
+  }
+
+  void start_and_wait_for_sweep() {
+    start_and_save_snapshots({0});
+    holder_ = current_nodes_.front();
+    delete_other_keys();
+    const Epoch epoch = fetch_map().epoch;
+    while (fetch_map().tombstone_epoch <= epoch) run_for(5s);
+  }
+
+  void lose_other_volumes() {
+    kill_node(holder_);
+    restart_writer();
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+      if (node != holder_) restart_node(node, RestartDisk::kEmpty);
+    }
+    run_for(10s);
+    expect_ok(run_task(cluster_->get_admin().change_node(holder_, NodeAction::kDeclareLost)));
+    abandon_lost_groups();
+    ASSERT_EQ(read_value(), kDeleted);
+  }
+
+  Bytes read_after_import(const SimDisk& volume) {
+    expect_ok(campaign::OperatorMistakes(*cluster_).import_volumes({volume}, {.is_latest = true}));
+    return read_value();
+  }
+
+  NodeId holder_ = 0;
+};
+
+TEST_F(AbandonedKeyTest, SurvivesTheReturnOfItsHolderAndIsImported) {
+  start_and_wait_for_sweep();
+  lose_other_volumes();
+  start_current_volumes();
+  run_for(20s);
+  kill_node(holder_);
+  EXPECT_EQ(read_after_import(cluster_->get_node_disk(holder_)), "old");
+}
+
+TEST_F(AbandonedKeyTest, StaysDeletedAfterItsTombstoneWasPurged) {
+  start_and_wait_for_sweep();
+  lose_other_volumes();
+  delete_value();
+  EXPECT_EQ(read_after_import(cluster_->get_node_disk(holder_)), kDeleted);
+  run_for(5min);
+  for (const NodeId node : snapshot_nodes_) ASSERT_FALSE(has_confirmed_tombstone(node));
+  EXPECT_EQ(read_after_import(cluster_->get_node_disk(holder_)), kDeleted);
+}
+
+TEST_F(AbandonedKeyTest, IsNotImportedFromAVolumeThatMissedItsDeletion) {
+  start_and_wait_for_sweep();
+  const SimDisk volume = cluster_->get_node_disk(holder_);
+  delete_value();
+  run_for(5min);
+  lose_other_volumes();
+  EXPECT_EQ(read_after_import(volume), kDeleted);
 }
 
 TEST_F(UnnoticedRollbackTest, SixSnapshotsNeverStopWaitingForThreeSilentHolders) {

@@ -1,0 +1,23 @@
+# An import restored no old key of an abandoned group (J5)
+
+**Found by** the attempt to prove J5 unavoidable ([2055](2055-what-no-import-or-restore-can-decide.md)). The manual says to import a lost volume that turns up after an abandonment.
+If the group had no survivor, that import reported success, and skipped every key from before `tombstone_epoch`, which is nearly all. A node that returned with such a volume erased them.
+
+## Cause
+Every member has had such a record, so its absence counts as a deletion. An abandonment makes that false.
+
+## Options
+A missing key was either lost, deleted before the loss, or deleted since.
+
+| Option | Verdict |
+|---|---|
+| Import every missing key from before the abandonment | An old volume would revive all keys that were deleted since its time, and a late import those that the tenants deleted afterwards. |
+| Require that the volume has voted since the present `tombstone_epoch`, as a merge does | It needs no new state, but that epoch jumps at the first sweep after the abandonment. |
+| **Store `tombstone_epoch` at the abandonment, and require a vote since that** | The volume then has the earlier deletions. The group has the later ones until `tombstone_epoch` passes the abandonment. |
+
+## Cost
+Four bytes for each abandoned group in the map. A returning node keeps its records and shards of such a group for `write_timeout`.
+The rule needs `--latest`, because a volume that missed one of the last deletions before the loss revives that key, as a survivor does.
+
+## Tests
+`AbandonedKeyTest.*`.
