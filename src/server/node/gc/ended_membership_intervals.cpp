@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "server/node/gc/record_handover.h"
+#include "server/node/startup/import_filter.h"
 
 namespace tierq {
 namespace {
@@ -15,14 +16,26 @@ std::optional<MembershipInterval> find_current_interval(const NodeState& node, G
   return MembershipInterval{group_id, group.join_epochs[*slot]};
 }
 
+void log_kept_records(const NodeState& node, GroupId group) {
+  node.runtime.get_logger().warn(
+      "keeping records that group {} may have lost, for `tierq node import --latest` of this volume", group);
+}
+
 Task<> erase_membership_interval(NodeState node, MembershipInterval membership_interval) {
+  if (has_abandoned_keys(node.maps.get_map(), node.storage, node.records, membership_interval)) {
+    log_kept_records(node, membership_interval.group);
+    co_return;
+  }
+  std::size_t kept_count = 0;
   for (std::optional<Bytes> begin = Bytes(); begin;) {
     const Result<RecordPage> page = node.records.scan_records(membership_interval, *begin, kStepSize);
     if (!page.ok()) co_return;
-    const Status handover_status = co_await hand_over_records(node, membership_interval.group, page->records);
-    if (!handover_status.ok()) co_return;
+    const auto kept_keys = co_await hand_over_records(node, membership_interval.group, page->records);
+    if (!kept_keys.ok()) co_return;
+    kept_count += kept_keys->size();
     RecordStore::Batch batch;
     for (const KeyedRecord& entry : page->records) {
+      if (kept_keys->contains(entry.key)) continue;
       // By key, because the group may have been split during the handover.
       const std::optional<MembershipInterval> current =
           find_current_interval(node, node.memberships.locate_key(entry.key).get_group());
@@ -35,6 +48,7 @@ Task<> erase_membership_interval(NodeState node, MembershipInterval membership_i
     begin = page->next_key;
     co_await sleep_for(node.runtime, begin ? kSlowStepInterval : kStepInterval);
   }
+  if (kept_count > 0) log_kept_records(node, membership_interval.group);
   node.records.get_recent_changes().clear_membership_interval(membership_interval);
 }
 
@@ -48,6 +62,20 @@ bool is_obsolete(const NodeState& node, MembershipInterval membership_interval) 
 }
 
 }  // namespace
+
+bool has_stored_record(const NodeState& node, const ShardId& id) {
+  const GroupId group = node.memberships.locate_key(id.key).get_group();
+  for (MembershipInterval begin = node.records.get_stored_interval({group, 0});;) {
+    const Result<std::optional<MembershipInterval>> found = node.records.find_membership_interval(begin);
+    if (!found.ok()) return true;
+    const std::optional<MembershipInterval> stored_interval = *found;
+    if (!stored_interval || stored_interval->group != begin.group) return false;
+    if (node.records.get_latest_version({group, stored_interval->join_epoch}, id.key).value_or(id.version) ==
+        id.version)
+      return true;
+    begin.join_epoch = stored_interval->join_epoch + 1;
+  }
+}
 
 Task<> erase_ended_membership_intervals(NodeState node) {
   MembershipInterval begin;
