@@ -60,6 +60,7 @@ class ProtectionRun {
         if (status.ok()) status = check_status().status();
         simulator_.run_for(random_.draw_duration(0ms, 500ms));
       }
+      configure_disks({});
       if (status.ok() && random_.draw_bool(0.5)) status = stop_permitted_nodes();
     }
     if (status.ok()) status = destroy_worst_set();
@@ -108,8 +109,7 @@ class ProtectionRun {
     if (choice < 0.2) {
       if (cluster_.get_node_count() - draining_nodes_.size() <= kGroupSize) return absl::OkStatus();
       log_fault("the node is drained");
-      draining_nodes_.insert(disk.node);
-      return simulator_.run_task(cluster_.get_admin().change_node(disk.node, NodeAction::kDrain));
+      return start_drain(disk.node);
     }
     if (choice < 0.4) {
       if (cut_off_node_) return absl::OkStatus();
@@ -129,6 +129,19 @@ class ProtectionRun {
     const bool is_drained = choice < 0.8;
     log_fault(is_drained ? "the disk is retired" : "the disk fails");
     return detach_disk(disk, is_drained);
+  }
+
+  void configure_disks(const SimDiskConfig& config) {
+    for (NodeId node = 0; node < cluster_.get_node_count(); ++node) cluster_.get_node_disk(node).set_config(config);
+  }
+
+  // Slow reads make the moves last through the next writes and checks.
+  Status start_drain(NodeId node) {
+    draining_nodes_.insert(node);
+    configure_disks({.read_miss_probability = 1, .read_miss_latency = random_.draw_duration(0ms, 900ms)});
+    Status status = simulator_.run_task(cluster_.get_admin().change_node(node, NodeAction::kDrain));
+    simulator_.run_for(random_.draw_duration(0s, 1s));
+    return status;
   }
 
   Status detach_disk(DiskId disk, bool is_drained) {
