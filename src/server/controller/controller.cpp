@@ -247,6 +247,21 @@ class ControllerProcess final : public Controller {
     });
   }
 
+  // For a request that may run the stop check.
+  template <typename Request, typename Handler>
+  void register_stop_handler(rpc::Access access, Handler handler) {
+    register_leader_handler<Request>(access, [this, handler](Request&& request, rpc::Responder<Request> responder) {
+      scope_.spawn(serve_stop_request(handler, std::move(request), responder));
+    });
+  }
+
+  template <typename Request, typename Handler>
+  Task<> serve_stop_request(Handler handler, Request request, rpc::Responder<Request> responder) {
+    co_await flush_voter_marks(client_, get_map());
+    const Status status = is_leader() ? terms_.get_rollback_detector().check_current() : make_not_leader_error();
+    status.ok() ? handler(request, responder) : responder.send_error(status);
+  }
+
   // The leader runs `handler` after a rollback too.
   template <typename Request, typename Handler>
   void register_recovery_handler(rpc::Access access, Handler handler) {
@@ -401,7 +416,7 @@ class ControllerProcess final : public Controller {
           {list_lost_groups(get_leader().get_maps().get_map(), get_leader().get_maps().get_reports())});
     });
     register_leader_handler<control::AbandonGroups>(admin, queue_change);
-    register_leader_handler<control::SetMaintenance>(
+    register_stop_handler<control::SetMaintenance>(
         admin, [this, queue_change](const auto& request, const auto& responder) {
           if (!request.max_downtime) return queue_change(request, responder);
           get_leader().get_confirmer().add_request([=](std::uint32_t silent_node_count) {
@@ -414,16 +429,15 @@ class ControllerProcess final : public Controller {
   }
 
   void register_rollout_handlers() {
-    register_leader_handler<control::CheckStop>(
-        rpc::Access::kAdmin, [this](const auto& request, const auto& responder) {
-          get_leader().get_confirmer().add_request([this, request, responder](std::uint32_t silent_node_count) {
-            Result<StopVerdict> verdict = check_stop(get_map(), get_leader().get_maps().get_reports(),
-                                                     *terms_.find_prober(), state_.get_maintenance(), request.nodes);
-            if (verdict.ok() && verdict->obstacle.empty() && silent_node_count > 0)
-              verdict = make_silent_nodes_error(silent_node_count);
-            responder.send_result(verdict);
-          });
-        });
+    register_stop_handler<control::CheckStop>(rpc::Access::kAdmin, [this](const auto& request, const auto& responder) {
+      get_leader().get_confirmer().add_request([this, request, responder](std::uint32_t silent_node_count) {
+        Result<StopVerdict> verdict = check_stop(get_map(), get_leader().get_maps().get_reports(),
+                                                 *terms_.find_prober(), state_.get_maintenance(), request.nodes);
+        if (verdict.ok() && verdict->obstacle.empty() && silent_node_count > 0)
+          verdict = make_silent_nodes_error(silent_node_count);
+        responder.send_result(verdict);
+      });
+    });
     register_leader_handler<control::ReportRollout>(rpc::Access::kAdmin, [this](auto request, const auto& responder) {
       get_leader().get_activity().store_rollout(std::move(request.progress));
       responder.send_reply({});

@@ -117,6 +117,10 @@ struct RequireMerge {
   };
   NodeId member = 0;  // Any other receiver forwards the request to it.
   std::vector<Entry> entries;
+
+  // From the leader, without entries: the receiver sends its own requests for all marked slots, and replies once they
+  // have ended, or after a timeout.
+  bool flushes_marks = false;
 };
 
 }  // namespace tierq

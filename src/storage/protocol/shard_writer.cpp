@@ -77,7 +77,7 @@ class WriteRound {
           continue;
         }
         start_spreading_writes();
-        if (!needs_outstanding_writes()) {
+        if (!needs_outstanding_writes() && !start_spreading_release()) {
           if (!is_spread_refused()) break;
           if (!co_await wait_for_retry(backoff)) co_return last_error_;
           continue;
@@ -319,24 +319,75 @@ class WriteRound {
     }
   }
 
+  [[nodiscard]] bool has_outstanding_release() const {
+    return std::ranges::any_of(writes_, [](const Write& write) {
+      return write.released_index && (write.state == State::kActive || write.state == State::kOverdue);
+    });
+  }
+
+  [[nodiscard]] bool is_releasable(const Write& write) const {
+    return !is_assigned_a_shard(write.location.disk.node) && !is_node_full(write.location.disk.node);
+  }
+
+  // Writes the shard of the durable `writes_[index]` to its member. Returns false if that node cannot take it.
+  bool start_member_copy(std::size_t index) {
+    const std::uint8_t shard_index = writes_[index].location.shard_index;
+    const DiskId member = location_.get_member(maps_.get_map(), shard_index);
+    const std::optional<DiskId> disk = select_disk(member.node, shard_index, member.index);
+    if (!disk) return false;
+    start_write({shard_index, *disk}, /*redundant=*/true);
+    writes_.back().released_index = index;
+    return true;
+  }
+
   // Writes a substitute's shard to its member, so that the substitute can take a shard that has no disk. Returns true
   // if such a write is outstanding.
   bool start_release() {
-    const auto is_outstanding = [](const Write& write) {
-      return write.released_index && (write.state == State::kActive || write.state == State::kOverdue);
-    };
-    if (std::ranges::any_of(writes_, is_outstanding)) return true;
+    if (has_outstanding_release()) return true;
     for (std::size_t index = 0; index < writes_.size() && writes_.size() < max_write_count_; ++index) {
-      const auto [shard_index, substitute] = writes_[index].location;
-      if (writes_[index].state != State::kDurable || is_assigned_a_shard(substitute.node) ||
-          is_node_full(substitute.node))
+      if (writes_[index].state == State::kDurable && is_releasable(writes_[index]) && start_member_copy(index))
+        return true;
+    }
+    return false;
+  }
+
+  // Whether the deficit would fall if the member had the shard of `substitute`, and the substitute any other.
+  [[nodiscard]] bool would_release_lower_deficit(const Write& substitute) const {
+    DomainSpread spread = empty_spread_;
+    for (const Write& write : writes_) {
+      if (write.state == State::kDurable && &write != &substitute)
+        spread.add_shard(write.location.shard_index, write.location.disk.node);
+    }
+    const auto [shard_index, disk] = substitute.location;
+    spread.add_shard(shard_index, location_.get_member(maps_.get_map(), shard_index).node);
+    const std::size_t deficit = get_spread({State::kDurable}).get_deficit();
+    for (std::size_t index = 0; index < shards_.size(); ++index) {
+      if (index != shard_index && spread.get_deficit_with(index, disk.node) < deficit) return true;
+    }
+    return false;
+  }
+
+  // The substitutes of late members may have taken the last nodes that can lower the deficit. Returns true if the
+  // stripe has to wait for the release of one.
+  bool start_spreading_release() {
+    if (has_outstanding_release()) return true;
+    for (std::size_t index = 0; index < writes_.size() && writes_.size() < max_write_count_; ++index) {
+      Write& substitute = writes_[index];
+      if ((substitute.state != State::kDurable && substitute.state != State::kActive) || !is_releasable(substitute) ||
+          !would_release_lower_deficit(substitute))
         continue;
-      const DiskId member = location_.get_member(maps_.get_map(), shard_index);
-      const std::optional<DiskId> disk = select_disk(member.node, shard_index, member.index);
-      if (!disk) continue;
-      start_write({shard_index, *disk}, /*redundant=*/true);
-      writes_.back().released_index = index;
-      return true;
+      const NodeId member = location_.get_member(maps_.get_map(), substitute.location.shard_index).node;
+      const auto has_member_write = [&](State state) {
+        return std::ranges::any_of(
+            writes_, [&](const Write& write) { return write.location.disk.node == member && write.state == state; });
+      };
+      if (substitute.state == State::kActive || has_member_write(State::kActive)) return true;
+      if (has_member_write(State::kDurable)) {
+        substitute.state = State::kReleased;
+        start_spreading_writes();
+        return true;
+      }
+      if (start_member_copy(index) || has_member_write(State::kOverdue)) return true;
     }
     return false;
   }

@@ -58,6 +58,22 @@ TEST_F(FailureDomainTest, ThreeRacksGetTheNinthShardAndACopyOutsideEachRack) {
   EXPECT_GE(count_min_outside_shards(), 1);
 }
 
+// The substitutes of the two late members are the only spare nodes of racks 1 and 2. One of them has to take the shard
+// of the third member instead.
+TEST_F(FailureDomainTest, SubstitutesOfLateMembersAreReleasedForTheShardOfASilentOne) {
+  start_in_racks(12, 3);
+  for (const NodeId node : {1, 2})
+    expect_ok(call_node(node, InjectFault{.kind = FaultKind::kSlowDisk, .amount = 100}).status());
+  cluster_->get_simulator().get_network().add_partition({&cluster_->get_gateway_process(0)},
+                                                        {&cluster_->get_node_process(5)});
+  std::size_t unprotected_count = 0;
+  for (std::uint32_t key = 0; key < kKeyCount; ++key) {
+    expect_ok(client_->write_key(key, kStripeLayout));
+    unprotected_count += count_outside_shards(key) < kDataShardCount ? 1 : 0;
+  }
+  EXPECT_EQ(unprotected_count, 0);
+}
+
 // The read makes the gateway ping the node. For some `delay`, the write gets its eighth shard after the ping has timed
 // out, but before its own first health check.
 TEST_F(FailureDomainTest, WritesInProgressReplaceTheNinthShardOfANodeThatIsCutOff) {

@@ -1,3 +1,4 @@
+#include "control/client/rollout_messages.h"
 #include "server/health/health_fixture.h"
 
 namespace tierq {
@@ -125,6 +126,31 @@ TEST_F(MissedCommitTest, SubstituteThatFailsDuringTheSyncOfTheVotesCausesAMerge)
   ASSERT_TRUE(wait_until([&] { return is_redundant(fetch_status()); }));
   const auto is_member = [&](const auto& shard) { return group.find_slot(shard.first.node).has_value(); };
   EXPECT_EQ(std::ranges::count_if(find_shards(0), is_member), kGroupSize);
+}
+
+// Two cells, so that four nodes may stop. Two members of the first miss the writes, and others are their substitutes.
+class MissedCommitStopTest : public HealthFixture {};
+
+TEST_F(MissedCommitStopTest, ObjectsStayReadableAfterAPassedStopCheck) {
+  config_.node_count = 22;
+  config_.node.disk_count = 1;
+  config_.node.sweep_interval = 24h;
+  config_.controller.groups_per_disk = 8;
+  config_.controller.scatter_width = 10;
+  start_cluster();
+  cluster_->get_simulator().get_network().add_partition(
+      {&cluster_->get_gateway_process(0)}, {&cluster_->get_node_process(4), &cluster_->get_node_process(6)});
+  run_for(1s);
+  write_keys(kStripeLayout);
+  expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0)));
+  cluster_->heal_partitions();
+  run_for(15s);
+  const std::vector<NodeId> nodes{0, 1, 2, 3};
+  ASSERT_TRUE(
+      wait_until([&] { return run_task(cluster_->get_admin().check_stop(nodes)).value().obstacle.empty(); }, 5s));
+  for (const NodeId node : nodes) kill_node(node);
+  run_for(3s);
+  expect_ok(try_reads());
 }
 
 TEST_F(MissedCommitTest, RemovalOfASubstituteCostsNoShard) {

@@ -8,6 +8,7 @@
 #include "control/placement/filled_fraction.h"
 #include "control/placement/shard_targets.h"
 #include "server/controller/health/headroom.h"
+#include "server/controller/health/uncertain_slots.h"
 #include "server/controller/membership/membership.h"
 
 namespace tierq {
@@ -53,18 +54,6 @@ DomainSpread make_group_spread(const ClusterMap& map, const ReportTable& reports
       spread.add_moving_shard(slot, backfill.source.node, group.disks[slot].node);
   }
   return spread;
-}
-
-std::map<GroupId, SlotSet> collect_uncertain_slots(const ClusterMap& map, const ReportTable& reports) {
-  std::map<GroupId, SlotSet> slots;
-  for (std::size_t node = 0; node < map.nodes.size(); ++node) {
-    const NodeReport* report = reports.find_report(static_cast<NodeId>(node));
-    if (report == nullptr || !map.nodes[node].up) continue;
-    for (const auto& [group, slot] : report->uncertain_slots) {
-      if (group < map.groups.size() && slot < kGroupSize) slots[group].set(slot);
-    }
-  }
-  return slots;
 }
 
 // Substitutes may protect a stripe where its group does not, but the controllers do not know their shards.

@@ -2,13 +2,22 @@
 
 #include <fmt/format.h>
 
+#include <bitset>
+#include <map>
 #include <set>
 
+#include "control/client/map_client.h"
 #include "control/placement/shard_targets.h"
+#include "net/rpc/call.h"
+#include "server/controller/health/uncertain_slots.h"
 #include "server/controller/membership/membership.h"
+#include "storage/protocol/merge_messages.h"
 
 namespace tierq {
 namespace {
+
+// With the wait for new reports, it fits into one attempt of an administrative request.
+constexpr Duration kFlushTimeout = 700ms;
 
 // Whether writes would lack space even if all nodes ran. An operator must still be able to restart a node then.
 bool check_cluster_full(const ClusterMap& map, const ReportTable& reports) {
@@ -25,6 +34,7 @@ class StopCheck {
             const MaintenanceTable& maintenance)
       : map_(map),
         reports_(reports),
+        uncertain_slots_(collect_uncertain_slots(map, reports)),
         is_stopped_(map.nodes.size()),
         is_member_(map.nodes.size()),
         is_cluster_full_(check_cluster_full(map, reports)) {
@@ -93,11 +103,16 @@ class StopCheck {
     return selection;
   }
 
+  [[nodiscard]] bool is_uncertain(GroupId id, std::size_t slot) const {
+    const auto entry = uncertain_slots_.find(id);
+    return entry != uncertain_slots_.end() && entry->second[slot];
+  }
+
   // As a member, a migration source or a substitute.
   [[nodiscard]] bool depends_on(GroupId id, const std::set<NodeId>& nodes) const {
     for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
       const DiskId disk = map_.groups[id].disks[slot];
-      if (nodes.contains(disk.node)) return true;
+      if (nodes.contains(disk.node) || is_uncertain(id, slot)) return true;
       if (map_.is_disk_up(disk) && reports_.is_complete(id, slot)) continue;
       if (std::ranges::any_of(nodes, [&](NodeId node) { return reports_.may_depend_on(id, slot, node); })) return true;
     }
@@ -107,7 +122,7 @@ class StopCheck {
   // Shards on substitutes do not count, because the controllers do not know which stripes they belong to.
   [[nodiscard]] bool has_shards(GroupId id, std::size_t slot) const {
     const Group& group = map_.groups[id];
-    if (!is_running(group.disks[slot])) return false;
+    if (!is_running(group.disks[slot]) || is_uncertain(id, slot)) return false;
     if (reports_.is_complete(id, slot) || reports_.lacks_only_lost_shards(id, slot)) return true;
     return !reports_.lacks_new_shards(id, slot) && !reports_.is_full(group.disks[slot]) &&
            std::ranges::any_of(group.backfills, [&](const Backfill& backfill) {
@@ -144,12 +159,28 @@ class StopCheck {
 
   const ClusterMap& map_;
   const ReportTable& reports_;
+  std::map<GroupId, std::bitset<kGroupSize>> uncertain_slots_;
   std::vector<bool> is_stopped_;  // By node. Also set if other processes cannot reach it.
   std::vector<bool> is_member_;   // By node: of any group.
   bool is_cluster_full_;
 };
 
 }  // namespace
+
+// Seven voters have each mark, so a node that does not answer is no obstacle.
+Task<> flush_voter_marks(rpc::Client& client, const ClusterMap& map) {
+  rpc::CallSet<RequireMerge> calls(client);
+  for (std::size_t index = 0; index < map.nodes.size(); ++index) {
+    const auto node = static_cast<NodeId>(index);
+    if (map.nodes[node].up)
+      calls.start_call(node, client.get_peer(map.nodes[node].address, get_server_name(node)),
+                       {.member = node, .flushes_marks = true});
+  }
+  const TimePoint deadline = client.get_runtime().now() + kFlushTimeout;
+  while (calls.get_pending_count() > 0) {
+    if (!co_await calls.wait_for_outcome(deadline)) break;
+  }
+}
 
 Result<StopVerdict> check_stop(const ClusterMap& map, const ReportTable& reports, const NodeProber& prober,
                                const MaintenanceTable& maintenance, const std::vector<NodeId>& nodes) {

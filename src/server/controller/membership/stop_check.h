@@ -7,6 +7,10 @@
 
 namespace tierq {
 
+// Makes the voters tell the members of the commits that these have missed, which no report shows until then. Call it
+// before `check_stop`, and then wait for new reports. `map` is used only before the first suspension.
+Task<> flush_voter_marks(rpc::Client& client, const ClusterMap& map);
+
 // Judges by the voters and the shards of the groups that depend on `nodes`; see "Restart nodes" in
 // docs/operators/operations.md. Fails with kNotFound for an unknown node, and with kUnavailable until every node that
 // is up has reported.

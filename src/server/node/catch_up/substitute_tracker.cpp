@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kRequestTimeout = 2s;
 constexpr Duration kLeasePollInterval = 50ms;
 constexpr Duration kRetryDelay = 250ms;
+constexpr Duration kFlushTimeout = 600ms;
 
 // A member that has sent no heartbeat for this long is down.
 constexpr Duration kReportDelay = 1s;
@@ -52,6 +53,7 @@ SubstituteTracker::SubstituteTracker(NodeState node, rpc::Server& server, std::f
       on_merge_required_(std::move(on_merge_required)),
       reply_timer_(node.runtime.get_timers(), [this] { send_due_replies(); }) {
   server.register_handler<RequireMerge>([this](RequireMerge request, auto responder) {
+    if (request.flushes_marks) return tasks_.spawn(serve_flush(responder));
     request.member == node_.config.id ? serve_request(request, responder)
                                       : tasks_.spawn(forward_request(std::move(request), responder));
   });
@@ -60,6 +62,17 @@ SubstituteTracker::SubstituteTracker(NodeState node, rpc::Server& server, std::f
 void SubstituteTracker::handle_map_change(const MapChanges& changes) {
   if (!changes.is_replaced && changes.nodes.empty()) return;
   add_write_barrier();
+  flush_marks();
+}
+
+Task<> SubstituteTracker::serve_flush(rpc::Responder<RequireMerge> responder) {
+  flush_marks();
+  for (const TimePoint deadline = node_.runtime.now() + kFlushTimeout; is_sending_ && node_.runtime.now() < deadline;)
+    co_await sleep_for(node_.runtime, kLeasePollInterval);
+  responder.send_reply({});
+}
+
+void SubstituteTracker::flush_marks() {
   for (const auto& [group, membership] : node_.memberships.get_memberships())
     queue_requests(*membership, membership->substituted_slots);
 }

@@ -18,8 +18,8 @@ struct SubstitutedSlots {
 SubstitutedSlots find_substituted_slots(const ClusterMap& map, const KeyLocation& key_location, const Record& record);
 
 // A member that has missed a commit and its notice does not know that it lacks a shard. The commit's voters do, so they
-// require that member to merge: after any change of a node, or at once if a failure domain needs the shard. See
-// "Health" in docs/developers/protocol.md.
+// require that member to merge: after any change of a node, before a stop check, or at once if a failure domain needs
+// the shard. See "Health" in docs/developers/protocol.md.
 //
 // The state is in memory, because all members of a group merge after one of them has restarted.
 class SubstituteTracker {
@@ -44,6 +44,8 @@ class SubstituteTracker {
     rpc::Responder<RequireMerge> responder;
   };
 
+  Task<> serve_flush(rpc::Responder<RequireMerge> responder);
+  void flush_marks();
   void queue_requests(Membership& membership, std::bitset<kGroupSize> slots);
   Task<> send_requests();
   Task<> send_round();
