@@ -170,7 +170,7 @@ Status RecordService::read_record(const ReadRecord& request, const KeyLocation& 
   reply.shard = {.present = present, .wait = wait, .is_prefetched = is_prefetched, .has_wait = disk.has_waits()};
   if (request.verify || request.fence) reply.settled_epoch = node_.get_settled_epoch();
   reply.claim = claims_.find_claim(request.key);
-  reply.is_unconfirmed = node_.unconfirmed_records.is_unconfirmed(request.key, record.version);
+  reply.is_unconfirmed = node_.unconfirmed_records.may_lack_commit_quorum(request.key, record);
   reply.map_epoch = node_.maps.get_map().epoch;
   reply.awaits_commit = claims_.awaits_commit(request.key, node_.runtime.get_recent_time());
   if (fence != Version{}) reply.fence = fence;
@@ -189,7 +189,12 @@ Status RecordService::check_committable(const CommitRecord& request, Version lat
   if (!request.is_write_back && record.version != latest && record.version.epoch < map.min_write_epoch) {
     return absl::FailedPreconditionError("the write took longer than write_timeout, so its shards may be collected");
   }
-  if (request.is_write_back && request.known_version && record.version != latest &&
+  // The fence of a conditional write that started before the importer's ballot expires with that ballot.
+  if (const Version known = request.known_version.value_or(Version{});
+      request.is_import && latest > record.version && latest != known && known.epoch < map.min_write_epoch) {
+    return absl::UnavailableError("the key was written after the import had looked it up");
+  }
+  if (request.is_write_back && !request.is_import && request.known_version && record.version != latest &&
       is_outdated(map, request.key, record)) {
     return absl::FailedPreconditionError("the record of the write-back is abandoned according to the member's map");
   }
