@@ -16,6 +16,10 @@ If only the device's copy is wrong, the shard becomes suspect. Repair then makes
 
 **Wrong guess.** The first test of the slow sector passed without the fix. A simulated device runs an I/O's real read only after it has completed, so it never stalled. The test now uses the disk's own volume as its device.
 
+**A bug of this fix** (fixcore-2), found by the independent check of the fixes. A sector that took 12 s made its disk fail as hung. The disk recovered, its pass was due at once, and it read the same sector:
+four failures in 50 s. That shard now becomes suspect when the disk fails, and a repeated or resumed pass leaves suspect shards to repair. Passing over the shard without a mark was not built, because it would count as verified.
+`ShardWhoseReadHangs*` tests the mark. The simulator has no sector that stays slow, so the end of the loop was checked only on real processes.
+
 **Limit.** Shards that are still values of the index, as in storage format 3, are read through RocksDB and its page cache. They move to the log after the finalization of 0.7.0.
 
 **Tests.** `ScrubberTest.*`, all of which fail without the fix, and `FileVolumeTest.ReadsUnalignedShardsFromTheDevice`.

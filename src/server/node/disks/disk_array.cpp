@@ -182,7 +182,7 @@ void DiskArray::load_shard(std::uint8_t disk_index, const ShardId& id, ShardRead
   ++units_[disk_index].loading_count;
   const std::uint64_t load_id = next_load_id_++;
   loads_.emplace(load_id, Load{storage_.get_device().get_clock(), receipt, std::move(callbacks), disk_index,
-                               /*has_timeout=*/mode != ShardReadMode::kFromDevice});
+                               mode == ShardReadMode::kFromDevice ? std::optional(id) : std::nullopt});
   get_shards(disk_index)
       .start_read(id, mode,
                   [this, disk_index, id, mode, load_id,
@@ -404,7 +404,8 @@ void DiskArray::expire_loads() {
   const Duration max_start_time = storage_.get_device().get_clock() - DeviceMonitor::kIoTimeout;
   for (auto load = loads_.begin(); load != loads_.end() && load->second.start_time <= max_start_time;) {
     const std::uint64_t load_id = load->first;
-    if (load->second.has_timeout || is_failed(load->second.disk_index)) finish_load(load_id, make_late_device_status());
+    if (!load->second.scrubbed_id || is_failed(load->second.disk_index))
+      finish_load(load_id, make_late_device_status());
     load = loads_.upper_bound(load_id);
   }
 }
@@ -432,6 +433,10 @@ void DiskArray::maintain_disk(std::uint8_t disk_index) {
   if (!unit.failed && unit.disk->get_stall_duration() >= kHangTimeout && node_device.get_delay() == Duration::zero()) {
     runtime_.get_logger().error("disk {} has failed: its device has completed no I/O for {} s", disk_index,
                                 kHangTimeout / 1s);
+    for (const auto& [load_id, load] : loads_) {
+      if (load.disk_index == disk_index && load.scrubbed_id)
+        mark_suspect_shard(disk_index, *load.scrubbed_id, make_late_device_status());
+    }
     unit.failed = unit.has_hung = true;
     unit.disk->fail_io(IoKind::kWrite, absl::DataLossError("the disk has failed"));
   }

@@ -47,7 +47,7 @@ class DiskArray {
   void read_shard(std::uint8_t disk_index, ShardId id, const IoTags& tags, bool verify_data, ReadCallback callback);
 
   // The same in the scrub class and past the page cache. It waits for a slow device until the disk fails, so
-  // kUnavailable means that the shard has to be read again.
+  // kUnavailable means that the shard has to be read again. A shard whose read hangs until then becomes suspect.
   void scrub_shard(std::uint8_t disk_index, const CatalogEntry& entry, ReadCallback callback);
 
   // Reads a suspect shard in the background, unless the disk is busy or has just done so. Returns false once
@@ -163,7 +163,7 @@ class DiskArray {
     qos::Receipt receipt;
     ReadCallbacks callbacks;
     std::uint8_t disk_index = 0;
-    bool has_timeout = true;
+    std::optional<ShardId> scrubbed_id;  // Set for a read of the scrub, which has no timeout.
   };
 
   // The failed rechecks of one suspect shard.

@@ -38,6 +38,10 @@ Duration ScrubSchedule::get_complete_start(std::uint8_t disk_index) const {
                                                                                     : times_.complete_start;
 }
 
+bool ScrubSchedule::is_disk_skipped(std::uint8_t disk_index) const {
+  return std::ranges::count(skipped_disks_, disk_index, &SkippedDisk::index) > 0;
+}
+
 void ScrubSchedule::record_pass_start() {
   times_.latest_start = get_wall_time();
   save_times();

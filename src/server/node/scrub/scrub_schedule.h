@@ -22,6 +22,7 @@ class ScrubSchedule {
   // An upper bound on the time since any shard on a working disk was last verified.
   [[nodiscard]] Duration get_verification_age() const;
 
+  [[nodiscard]] bool is_disk_skipped(std::uint8_t disk_index) const;
   [[nodiscard]] bool is_pass_due() const;
   [[nodiscard]] bool is_overdue() const;
 

@@ -33,7 +33,7 @@ Scrubber::Scrubber(NodeState node, Duration last_end_time, std::function<void()>
   if (std::ranges::none_of(cursors, [](const auto& cursor) { return cursor.has_value(); })) return;
   running_disk_count_ = cursors.size();
   for (std::uint8_t index = 0; index < node_.disks.get_disk_count(); ++index)
-    tasks_.spawn(scrub_disk(index, cursors[index].value_or(Cursor{})));
+    tasks_.spawn(scrub_disk(index, cursors[index].value_or(Cursor{}), /*is_retry=*/true));
 }
 
 // The marks are written without a suspension, and thus before the batch that ends any merge: no member is complete
@@ -81,7 +81,7 @@ void Scrubber::start_pass() {
   schedule_.record_pass_start();
   running_disk_count_ = node_.disks.get_disk_count();
   for (std::uint8_t disk_index = 0; disk_index < node_.disks.get_disk_count(); ++disk_index)
-    tasks_.spawn(scrub_disk(disk_index, {}));
+    tasks_.spawn(scrub_disk(disk_index, {}, /*is_retry=*/schedule_.is_disk_skipped(disk_index)));
 }
 
 Result<std::optional<std::vector<CatalogEntry>>> Scrubber::scan_page(std::uint8_t disk_index, Cursor& cursor,
@@ -109,7 +109,7 @@ Result<std::optional<std::vector<CatalogEntry>>> Scrubber::scan_page(std::uint8_
 }
 
 // The pass ends at what was the end of the log at its start. Later entries were verified when they were written.
-Task<> Scrubber::scrub_disk(std::uint8_t disk_index, Cursor cursor) {
+Task<> Scrubber::scrub_disk(std::uint8_t disk_index, Cursor cursor, bool is_retry) {
   const LogAddress end = node_.disks.get_shards(disk_index).get_log_end();
   (co_await node_.write_records({})).IgnoreError();  // Scans then see all entries up to there.
   TimePoint save_time = node_.runtime.now() + kSaveInterval;
@@ -127,6 +127,7 @@ Task<> Scrubber::scrub_disk(std::uint8_t disk_index, Cursor cursor) {
     is_complete = !entries;
     if (!entries) break;
     for (const CatalogEntry& entry : *entries) {
+      if (is_retry && entry.is_suspect) continue;
       const auto start_read = [&](const auto& callback) { node_.disks.scrub_shard(disk_index, entry, callback); };
       while (should_repeat_read((co_await await_callback<Result<ShardView>>(node_.runtime, start_read)).status()))
         co_await sleep_for(node_.runtime, kBusyDelay);

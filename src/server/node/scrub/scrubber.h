@@ -30,7 +30,9 @@ class Scrubber {
   };
 
   Task<> apply_damage_reports();
-  Task<> scrub_disk(std::uint8_t disk_index, Cursor cursor);
+
+  // With `is_retry`, it leaves out the suspect shards, because the read of one may have made the disk fail.
+  Task<> scrub_disk(std::uint8_t disk_index, Cursor cursor, bool is_retry);
 
   // Returns the next shards to read, and moves `cursor` behind them. Yields no value at the end.
   Result<std::optional<std::vector<CatalogEntry>>> scan_page(std::uint8_t disk_index, Cursor& cursor, LogAddress end);

@@ -64,6 +64,19 @@ TEST_F(ScrubberTest, VerifiesTheShardsBehindASlowSector) {
   EXPECT_EQ(fetch_stats().corrupt_shard_count, damaged_count);
 }
 
+// Otherwise the repetition of the pass would read the same sector, and fail the disk again.
+TEST_F(ScrubberTest, ShardWhoseReadHangsUntilTheDiskFailsBecomesSuspect) {
+  config_.node.simulate_disks = false;
+  start_cluster();
+  start_scrub();
+  get_directory().next_read_delay = 12s;
+  run_for(11s);
+  ASSERT_TRUE(fetch_map().nodes[0].disks[0].failed);
+  EXPECT_EQ(fetch_stats().corrupt_shard_count, 1);
+  run_for(5s);
+  expect_whole();
+}
+
 TEST_F(ScrubberTest, DiskThatHadFailedDuringAPassIsVerifiedWhenItReturns) {
   config_.node.scrub_interval = 60s;
   config_.controller.out_timeout = 1h;
