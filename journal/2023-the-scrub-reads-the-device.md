@@ -18,6 +18,8 @@ If only the device's copy is wrong, the shard becomes suspect. Repair then makes
 
 **A bug of this fix** (fixcore-2), found by the independent check of the fixes. A sector that took 12 s made its disk fail as hung. The disk recovered, its pass was due at once, and it read the same sector:
 four failures in 50 s. That shard now becomes suspect when the disk fails, and a repeated or resumed pass leaves suspect shards to repair. Passing over the shard without a mark was not built, because it would count as verified.
+With that alone the disk still failed twice, because repair's search for the shard made the node read it again. That read now starts only at a request 200 ms or more after the first, which a successful repair never sends.
+The case then has one failure, and finds all 10 damaged shards. Its variant with 12 nodes has a second one, in the recovery of the log at the node's start, after which the disk stays failed. That was not traced.
 `ShardWhoseReadHangs*` tests the mark. The simulator has no sector that stays slow, so the end of the loop was checked only on real processes.
 
 **Limit.** Shards that are still values of the index, as in storage format 3, are read through RocksDB and its page cache. They move to the log after the finalization of 0.7.0.

@@ -45,6 +45,7 @@ constexpr Duration kHangTimeout = 10s;
 
 // Between two reads of a suspect shard that others keep asking for.
 constexpr Duration kRecheckInterval = 1s;
+constexpr Duration kFirstRecheckDelay = 200ms;
 constexpr Duration kRecheckTimeout = 1min;
 
 // A drain waits for a suspect shard until its rechecks have failed for this long.
@@ -215,7 +216,12 @@ bool DiskArray::recheck_shard(std::uint8_t disk_index, const CatalogEntry& entry
   const ShardId& id = entry.id;
   const ReadKey key(id.version.write_id, id.stripe, id.shard_index, disk_index, false);
   const IoTags tags{.io_class = IoClass::kScrub, .modeled_size = entry.modeled_size, .timeout = kRecheckTimeout};
-  if (check_acceptable(disk_index, tags).ok() && recent_rechecks_.insert(key).second) {
+  // A repair that succeeds asks only once, and a read of the shard may hang the disk.
+  const TimePoint request_time = runtime_.now();
+  const TimePoint first_time =
+      recheck_failures_.try_emplace(key, RecheckFailures{request_time, request_time}).first->second.first_time;
+  if (request_time - first_time >= kFirstRecheckDelay && check_acceptable(disk_index, tags).ok() &&
+      recent_rechecks_.insert(key).second) {
     read_shard(disk_index, id, tags, /*verify_data=*/true,
                [this, key](const Result<ShardView>& shard, const qos::Receipt& /*receipt*/) {
                  if (shard.ok()) {
