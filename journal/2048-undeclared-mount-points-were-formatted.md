@@ -7,7 +7,7 @@ A new index does not know which disks were used. The node demanded a disk's decl
 
 ## Fix
 If the index is declared as a replacement, every empty disk with a `path` of its own needs its declaration, as the manual said. A disk in a subdirectory of the index is on the declared volume, and needs none.
-The simulated cluster relied on the bug for its emptied nodes, and now declares their volumes.
+The simulated cluster and the local one relied on the bug for their emptied nodes, and now declare each volume.
 
 ## What remains
 A disk that is failed or detached while the index is rebuilt gets no binding. If its mount is missing at a later start, the node formats the mount point. Its old shards are rebuilt or can be imported, so no data is lost.

@@ -17,11 +17,18 @@ A PUT's start is now measured back from its commit, because a thread's first req
 
 The bound on the rate of the rule time stays. It covers a time source that moves all clocks, and nodes of 0.7.0, which send no wall time.
 
+## The first version caused a loss (fixload-1)
+It took the median of the last five nodes, and gave the gateway's clock no vote. The independent check of the fix set the clock of three of 12 nodes back, as on one machine. 7 and 16 of 480 new objects were deleted, which 0.7.0 does not do.
+I had counted clocks by process, but nodes share their machine's.
+
+The gateway now keeps its own time unless at least four and most of the last nine nodes disagree in one direction. They must be of several racks, or of several hosts without rack labels, unless all nine are of one.
+
 ## What remains
+If the gateway shares its wrong clock with a rack, the right clocks are not always most of the last nine, and some objects get the wrong date, as all did in 0.7.0 (`KnownIssueRackClock.*`). Counting one vote for each rack would narrow that.
 Up to 16 deletes that are in progress still follow rules that were just replaced (J8's second half). Signatures and keys expire by the gateway's own clock.
 
 ## Cost
 Nine bytes and one reading of the clock for each reply to a lookup; not measured.
 
 ## Tests
-`WallClockTest.*` replaces `KnownIssueExpiry.*`, which ran on a store without nodes.
+`WallClockTest.*` and `RackClockTest.*` replace `KnownIssueExpiry.*`, which ran on a store without nodes.

@@ -197,7 +197,9 @@ Status LocalCluster::reset_data(ProcessId id, RestartData data) {
   for (const std::filesystem::path& volume : layout_.list_volumes(id))
     status.Update(is_stale ? copy_store(get_snapshot_directory(volume), volume) : empty_directory(volume));
   if (!status.ok() || is_stale || id.role != ProcessRole::kNode) return status;
-  return declare_disk(layout_.get_data_directory(id), DiskDeclaration::kEmpty);
+  for (const std::filesystem::path& volume : layout_.list_volumes(id))
+    status.Update(declare_disk(volume, DiskDeclaration::kEmpty));
+  return status;
 }
 
 Status LocalCluster::save_disk_snapshot(ProcessId node) {

@@ -1,6 +1,8 @@
 #include "control/client/node_wall_clock.h"
 
 #include <algorithm>
+#include <functional>
+#include <iterator>
 
 namespace tierq {
 namespace {
@@ -9,8 +11,13 @@ namespace {
 constexpr Duration kMaxRoundTrip = 1s;
 constexpr Duration kTolerance = 5s;
 
-// The median of fewer may be a single wrong clock.
-constexpr std::size_t kMinSampleCount = 3;
+// More than the members that a group has in one rack.
+constexpr std::size_t kMinVoteCount = 4;
+
+// Nodes that may share a clock: those of a rack or, without that label, of a host.
+std::string_view get_clock_domain(const NodeInfo& node) {
+  return node.rack.empty() ? std::string_view(node.address).substr(0, node.address.rfind(':')) : node.rack;
+}
 
 }  // namespace
 
@@ -24,12 +31,25 @@ void NodeWallClock::record_sample(NodeId node, Duration wall_time, TimePoint cal
   samples_.push_back({node, wall_time - reply_time.time_since_epoch()});
 }
 
-Duration NodeWallClock::correct_time(Duration own_time, TimePoint now) const {
-  if (samples_.size() < kMinSampleCount) return own_time;
-  auto samples = samples_;
-  std::ranges::sort(samples, {}, &Sample::offset);
-  const Duration median = now.time_since_epoch() + samples[samples.size() / 2].offset;
-  return std::chrono::abs(own_time - median) > kTolerance ? median : own_time;
+Duration NodeWallClock::correct_time(const ClusterMap& map, Duration own_time, TimePoint now) const {
+  const auto has_several_domains = [&](const auto& samples) {
+    const auto get_domain = [&](const Sample& sample) {
+      return sample.node < map.nodes.size() ? get_clock_domain(map.nodes[sample.node]) : "";
+    };
+    return std::ranges::adjacent_find(samples, std::not_equal_to(), get_domain) != samples.end();
+  };
+  const Duration own_offset = own_time - now.time_since_epoch();
+  for (const int sign : {-1, 1}) {
+    decltype(samples_) votes;
+    std::ranges::copy_if(samples_, std::back_inserter(votes),
+                         [&](const Sample& sample) { return sign * (sample.offset - own_offset) > kTolerance; });
+    if (votes.size() < kMinVoteCount || 2 * votes.size() <= samples_.size() ||
+        has_several_domains(votes) != has_several_domains(samples_))
+      continue;
+    std::ranges::sort(votes, {}, &Sample::offset);
+    return now.time_since_epoch() + votes[votes.size() / 2].offset;
+  }
+  return own_time;
 }
 
 }  // namespace tierq

@@ -6,18 +6,19 @@
 
 namespace tierq {
 
-// The median of the wall clocks of the last five nodes that have replied. It advances with the own monotonic clock, so
-// a jump of the own wall clock does not move it.
+// The wall clocks of the last nine nodes that have replied. They advance with the own monotonic clock, so a jump of the
+// own wall clock does not move them.
 class NodeWallClock {
  public:
   // `wall_time` is since the Unix epoch, from the reply at `reply_time` to a call that began at `call_time`.
   void record_sample(NodeId node, Duration wall_time, TimePoint call_time, TimePoint reply_time);
 
-  // Returns `own_time` unless it is seconds from the median. It is finer, and never steps back with a new sample.
-  [[nodiscard]] Duration correct_time(Duration own_time, TimePoint now) const;
+  // Returns `own_time`, unless most nodes' clocks are seconds from it in one direction, and no single rack or machine
+  // explains that. It then returns the median of those.
+  [[nodiscard]] Duration correct_time(const ClusterMap& map, Duration own_time, TimePoint now) const;
 
  private:
-  static constexpr std::size_t kSampleCount = 5;
+  static constexpr std::size_t kSampleCount = kGroupSize;
 
   struct Sample {
     NodeId node = 0;

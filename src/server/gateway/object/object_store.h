@@ -42,7 +42,7 @@ class ObjectStore final : public ObjectService {
   [[nodiscard]] bool has_format4() const override { return maps_.get_map().has_format4(); }
   [[nodiscard]] bool is_upgrade_finalized() const override { return maps_.get_map().is_upgrade_finalized(); }
   [[nodiscard]] Duration correct_wall_time(Duration own_time) const override {
-    return maps_.get_node_wall_clock().correct_time(own_time, maps_.get_client().get_runtime().now());
+    return maps_.get_node_wall_clock().correct_time(maps_.get_map(), own_time, maps_.get_client().get_runtime().now());
   }
   [[nodiscard]] Epoch get_abandonment_epoch(TenantId tenant, std::string_view key) const override;
   [[nodiscard]] bool is_usage_uncertain(TenantId tenant) const override { return quotas_.is_usage_uncertain(tenant); }
