@@ -22,6 +22,7 @@ It took the median of the last five nodes, and gave the gateway's clock no vote.
 I had counted clocks by process, but nodes share their machine's.
 
 The gateway now keeps its own time unless at least four and most of the last nine nodes disagree in one direction. They must be of several racks, or of several hosts without rack labels, unless all nine are of one.
+The comparison starts with the finalization, because the first upgraded rack would otherwise supply every sample.
 
 ## What remains
 If the gateway shares its wrong clock with a rack, the right clocks are not always most of the last nine, and some objects get the wrong date, as all did in 0.7.0 (`KnownIssueRackClock.*`). Counting one vote for each rack would narrow that.

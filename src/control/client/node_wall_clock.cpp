@@ -32,6 +32,8 @@ void NodeWallClock::record_sample(NodeId node, Duration wall_time, TimePoint cal
 }
 
 Duration NodeWallClock::correct_time(const ClusterMap& map, Duration own_time, TimePoint now) const {
+  // Nodes of earlier releases send no time, so the first upgraded rack would supply every sample.
+  if (!map.is_upgrade_finalized()) return own_time;
   const auto has_several_domains = [&](const auto& samples) {
     const auto get_domain = [&](const Sample& sample) {
       return sample.node < map.nodes.size() ? get_clock_domain(map.nodes[sample.node]) : "";
