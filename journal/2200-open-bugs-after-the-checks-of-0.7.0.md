@@ -1,6 +1,6 @@
 # Open bugs from the independent checks of 0.7.0
 
-No fix was attempted for these bugs, because the losses came first. Each has a row in the [known issues](../docs/known-issues.md), and a test in `tests/independent/known_issues` that asserts the correct behavior and is expected to fail.
+Apart from operator-6, these bugs are open, and no fix was attempted, because the losses came first. Each has a row in the [known issues](../docs/known-issues.md), and a test in `tests/independent/known_issues` that asserts the correct behavior and is expected to fail.
 The causes were read in the code and fit the runs without the trigger. None was checked with a patched program.
 
 ## The copy of the records floods a slow link (core2-1)
@@ -43,7 +43,7 @@ The causes were read in the code and fit the runs without the trigger. None was 
 
 **Cause.** `stop_check.cpp` trusts `is_complete`, and allows for one unreported missing shard. Two members can each miss a write and its notice. Only the voters know that, and they send their merge requests after the stop.
 
-**Test:** `test_objects_are_readable_after_a_passed_stop_check`.
+**Fixed** in [2027](2027-the-stop-check-and-missed-writes.md). `test_objects_are_readable_after_a_passed_stop_check` is its regression test on real processes.
 
 ## Two rollouts stop too many nodes (operator-7)
 **Found by** the same check. Two rollouts with separate state directories had four of ten nodes down together. PUTs got 503, and both commands exited with 0.
@@ -63,6 +63,7 @@ The causes were read in the code and fit the runs without the trigger. None was 
 **Found by** the same check. After `group abandon`, the tenant deleted every key. After 20 times `write_timeout`, the status still had three groups with too few shards, and 18.6 MB in no object.
 
 **Cause.** Only a stored anchor or a replaced head creates the check of a segment of tail stripes. If the head's record is lost, a DELETE replaces no head, so nothing collects those stripes.
+Collecting them directly after the abandonment would keep a later `node import` of the lost heads from restoring their objects.
 
 **Test:** `test_the_health_recovers_after_all_objects_of_abandoned_groups_are_deleted`.
 
@@ -95,7 +96,6 @@ The causes were read in the code and fit the runs without the trigger. None was 
 | operations-16 | `test_a_tenant_file_can_have_14000_tenants_with_classes` |
 | operations-17 | `test_the_config_check_reports_an_expired_certificate` |
 | operator-5 | `test_a_resumed_rollout_repeats_a_command_that_left_its_node_down` |
-| operator-6 | `test_objects_are_readable_after_a_passed_stop_check` |
 | operator-7 | `test_writes_succeed_during_two_concurrent_rollouts` |
 | operator-9 | `test_the_maximum_downtime_holds_across_restarts_of_the_controllers` |
 | operator-10 | `test_the_health_recovers_after_all_objects_of_abandoned_groups_are_deleted` |

@@ -65,9 +65,9 @@ class FailingDiskTest(TmpfsTest):
         require_condition(wait_until(lambda: self.get_disk_states() == ["failed", "up"], 30), "disk 0 has not failed")
         self.cluster.run_command("disk", "detach", 0, 0)
 
-    def configure_new_volume(self):
+    def configure_new_volume(self, disk_index):
         (self.new_volume / "empty-disk").touch()
-        self.cluster.settings["node-0"]["disk"][0] = {"path": str(self.new_volume)}
+        self.cluster.settings["node-0"]["disk"][disk_index] = {"path": str(self.new_volume)}
         self.cluster.write_config("node-0")
 
     def assert_other_disk_serves(self, duration, max_outage=8):
@@ -100,7 +100,7 @@ class FailingDiskTest(TmpfsTest):
         cluster = self.start_disks(50)
         self.detach_hung_disk()
         run_program("umount", "--lazy", self.volume)
-        self.configure_new_volume()
+        self.configure_new_volume(0)
         cluster.run_command("disk", "replace", 0, 0)
         self.fault_path.write_text("15 read write")
         self.assert_other_disk_serves(150)
@@ -173,31 +173,31 @@ class FailingDiskTest(TmpfsTest):
     def test_a_node_serves_while_a_disk_with_many_shards_is_replaced(self):
         cluster = self.start_disks(0)
         cluster.stop_process("node-0")
-        # Adds catalog keys for disk 0 to the index, because uploading as many shards would take hours.
+        # Adds catalog keys for disk 1 to the index, because uploading as many shards would take hours.
         with subprocess.Popen(["ldb", f"--db={cluster.settings['node-0']['index_directory']}", "--hex", "load",
                                "--try_load_options=false", "--compression_type=no", "--disable_wal", "--compact"],
                               stdin=subprocess.PIPE, stdout=subprocess.DEVNULL, text=True) as loader:
             for index in range(4_000_000):
                 name = struct.pack(">I", 1) + b"obucket/%012d" % index
-                key = b"C" + struct.pack(">BH", 0, len(name)) + name + struct.pack(">IQQIB", 2, 1, index, 0, 0)
+                key = b"C" + struct.pack(">BH", 1, len(name)) + name + struct.pack(">IQQIB", 2, 1, index, 0, 0)
                 value = struct.pack("<QBIII", 2**18, 0, 1 + index // 1024, index % 1024 * 2**18, 2**18)
                 loader.stdin.write(f"0x{key.hex()} ==> 0x{value.hex()}\n")
         require_condition(loader.returncode == 0, f"ldb exited with {loader.returncode}")
-        cluster.settings["node-0"]["disk"][0]["failed"] = True
+        cluster.settings["node-0"]["disk"][1]["failed"] = True
         cluster.settings["node-0"]["sweep_interval"] = "3s"
         del cluster.settings["node-0"]["index_memory"]
         cluster.start_process("node-0")
-        require_condition(wait_until(lambda: self.get_disk_states() == ["failed", "up"], 60), "node 0 does not serve")
+        require_condition(wait_until(lambda: self.get_disk_states() == ["up", "failed"], 60), "node 0 does not serve")
         self.client.put_objects("/bucket/", 80, 1)
         time.sleep(10)
-        self.configure_new_volume()
-        with subprocess.Popen(cluster.make_command("disk", "replace", 0, 0), stdout=subprocess.DEVNULL):
+        self.configure_new_volume(1)
+        with subprocess.Popen(cluster.make_command("disk", "replace", 0, 1), stdout=subprocess.DEVNULL):
             reply_times = [time.monotonic()]
             for _ in range(300):
                 time.sleep(0.05)
                 wait_until(lambda: cluster.fetch_monitoring_page("node-0", "/metrics") is not None, 120)
                 reply_times.append(time.monotonic())
-        require_condition("has the new volume" in cluster.read_log("node-0"), "node 0 has not replaced disk 0")
+        require_condition("has the new volume" in cluster.read_log("node-0"), "node 0 has not replaced disk 1")
         self.assertLess(max(later - earlier for earlier, later in zip(reply_times, reply_times[1:])), 1,
                         "the seconds without a reply of node 0")
 

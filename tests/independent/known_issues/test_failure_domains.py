@@ -32,8 +32,8 @@ def limit_ingress(cluster, names, rate):
                     *"burst 128k cburst 128k quantum 60000".split())
         run_program(*f"tc qdisc add dev lo parent 1:{port:x} bfifo limit 1500000".split())
         rules += [f"meta skgid {port} tcp dport {server_ports} ct mark set {port}",
-                  f"tcp sport {server_ports} ct mark {port} meta priority set 1:{port:x}",
-                  f"tcp dport {port} meta priority set 1:{port:x}"]
+                  f'tcp sport {server_ports} ct mark {port} meta priority set "1:{port:x}"',
+                  f'tcp dport {port} meta priority set "1:{port:x}"']
     run_nft(rules)
 
 

@@ -94,7 +94,6 @@ class RolloutTest(TmpfsTest):
 
 
 class MaintenanceTest(TmpfsTest):
-    @expect_failure
     def test_objects_are_readable_after_a_passed_stop_check(self):
         cluster = self.start_cluster(22, controller={"scatter_width": 10, "groups_per_disk": 8})
         client = cluster.add_tenant()

@@ -3,13 +3,14 @@
 import contextlib
 import http.client
 import json
+import random
 import re
 import time
 import unittest
 
 from harness import (HOST, KIB, MIB, PROGRAM, S3_PORT, S3Client, TmpfsTest, expect_failure, require_condition, run_nft,
                      run_program)
-from load import WINDOW_DURATION, count_by_window, start_load
+from load import WINDOW_DURATION, Load, count_by_window, start_load
 
 STRIPE_SIZE = 1536 * KIB
 SMALL_SIZE = 4 * KIB  # A read costs 1 unit, and a write 4.
@@ -97,7 +98,9 @@ class RateTest(TmpfsTest):
         paths = bronze.put_objects("/bucket/", 1000, 96 * KIB)
         self.set_tenant("bronze", "bronze", 620)  # With that of gold, 77% of the capacity of ten nodes.
         self.set_tenant("gold", "gold", 150)
-        reads = start_load(self, bronze, "GET", paths, 400, fields={"range": "bytes=0-1023"})
+        requests = [bronze.encode_request_head("GET", path, fields={"range": f"bytes={offset}-{offset + KIB - 1}"})
+                    for path in paths for offset in range(0, 96 * KIB, 16 * KIB)]
+        reads = Load(self, lambda: random.choice(requests), 400)
         writes = start_load(self, gold, "PUT", make_paths("", 2000), 60, bytes(SMALL_SIZE))
         self.assert_reservations_hold(lambda: cluster.kill_processes(["node-2", "node-5"]),
                                       [(reads, self.get_shard_price(96 * KIB), 620), (writes, SMALL_WRITE_PRICE, 150)])
