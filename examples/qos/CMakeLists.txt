@@ -8,7 +8,7 @@ if(TIERQ_GIT_URL)
   FetchContent_Declare(tierq GIT_REPOSITORY ${TIERQ_GIT_URL} GIT_TAG ${TIERQ_GIT_TAG})
   FetchContent_MakeAvailable(tierq)
 else()
-  find_package(tierq 0.7 REQUIRED)
+  find_package(tierq 0.8 REQUIRED)
 endif()
 
 add_executable(qos_example main.cpp)
