@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <limits>
 #include <map>
 
 #include "net/rpc/call.h"
@@ -51,6 +53,27 @@ StoredTenantTable load_stored_tenants(Runtime& runtime, const ClusterAccess& acc
   return {std::move(sink.table), journal.load_cursor().value_or(reader.get_cursor())};
 }
 
+// The lowest epoch of a confirmed record, or any up to `sufficient_epoch`. Version 0.6.0 may have written the earlier
+// ones.
+Epoch find_first_confirmed_epoch(RecordStore& records, Epoch sufficient_epoch) {
+  Epoch epoch = std::numeric_limits<Epoch>::max();
+  for (MembershipInterval next;
+       const auto stored_interval = records.find_membership_interval(next).value_or(std::nullopt);) {
+    for (const GroupId group : records.get_layout().list_descendants(stored_interval->group)) {
+      for (std::optional<Bytes> begin = Bytes(); begin && epoch > sufficient_epoch;) {
+        RecordPage page =
+            records.scan_records({group, stored_interval->join_epoch}, *begin, kPageSize).value_or(RecordPage());
+        for (const KeyedRecord& entry : page.records) {
+          if (entry.record.is_confirmed) epoch = std::min(epoch, entry.record.version.epoch);
+        }
+        begin = std::move(page.next_key);
+      }
+    }
+    next = {stored_interval->group, stored_interval->join_epoch + 1};
+  }
+  return epoch;
+}
+
 // Whether a third volume may have voted in `slot` between its member in `stored_group` and its member in `group`.
 // The earlier one then lacks writes that count as stored in the slot.
 bool is_superseded(const Group& group, std::size_t slot, const Group& stored_group) {
@@ -76,11 +99,13 @@ class VolumeImporter {
         options_(std::move(options)) {}
 
   Task<ImportResult> run_import(const NodeMetadata& metadata) {
+    node_id_ = metadata.node_id;
     result_.is_foreign = !shares_history();
     if (!result_.is_foreign) {
+      first_confirmed_epoch_ = find_first_confirmed_epoch(records_, stored_.map.tombstone_epoch);
       const std::size_t group_count = stored_.map.groups.empty() ? 0 : get_map().groups.size();
       for (GroupId group = 0; options_.is_latest && group < group_count; ++group) {
-        const std::optional<std::size_t> slot = get_stored_group(group).find_slot(metadata.node_id);
+        const std::optional<std::size_t> slot = get_stored_group(group).find_slot(node_id_);
         if (slot && !co_await check_quorum(group)) count_failure(co_await restore_group(group, *slot));
       }
       for (const ImportStage stage : {ImportStage::kBucket, ImportStage::kIndependent, ImportStage::kPart,
@@ -195,7 +220,9 @@ class VolumeImporter {
       }
       std::erase_if(page->records,
                     [&](const KeyedRecord& entry) { return get_import_stage(entry.key, entry.record) != stage; });
-      const auto import_item = [&](std::size_t index) { return import_record(page->records[index], has_lost_keys); };
+      const auto import_item = [&](std::size_t index) {
+        return import_record(page->records[index], membership_interval, has_lost_keys);
+      };
       co_await import_items(page->records.size(), import_item);
       begin = page->next_key;
     }
@@ -203,13 +230,23 @@ class VolumeImporter {
 
   // Whether the unconfirmed `record` would replace a value that the cluster has served instead, or may have lost its
   // shards. Only version 0.6.0 has acknowledged writes without confirming them on seven volumes.
-  [[nodiscard]] bool is_interrupted_write(const Record& record, const Lookup& lookup) const {
+  [[nodiscard]] bool is_interrupted_write(const Record& record, MembershipInterval membership_interval,
+                                          const Lookup& lookup) const {
     if (lookup.record.version > record.version) return true;
-    return stored_.map.has_format4() &&
-           (lookup.record.version != Version{} || record.version.epoch < get_map().min_write_epoch);
+    const Epoch epoch = record.version.epoch;
+    if (!stored_.map.has_format4() || epoch < first_confirmed_epoch_) return false;
+    // A member has dropped its abandoned records before `tombstone_epoch` passes them.
+    if (epoch < stored_.map.tombstone_epoch && is_last_membership(membership_interval)) return false;
+    return lookup.record.version != Version{} || epoch < get_map().min_write_epoch;
   }
 
-  Task<Status> import_record(const KeyedRecord& entry, bool has_lost_keys) {
+  [[nodiscard]] bool is_last_membership(MembershipInterval membership_interval) const {
+    const Group& group = get_stored_group(membership_interval.group);
+    const std::optional<std::size_t> slot = group.find_slot(node_id_);
+    return slot && group.join_epochs[*slot] == membership_interval.join_epoch;
+  }
+
+  Task<Status> import_record(const KeyedRecord& entry, MembershipInterval membership_interval, bool has_lost_keys) {
     if (!is_importable(entry) || !tenants_.accept_key(entry.key)) co_return absl::OkStatus();
     const Result<Lookup> lookup = co_await look_up_record(maps_, entry.key, {.deadline = get_deadline()});
     if (!lookup.ok()) co_return lookup.status();
@@ -232,7 +269,7 @@ class VolumeImporter {
     }
     // An interrupted write may lack its shards. A tail stripe has no confirmation, and replaces nothing.
     if (!entry.record.is_confirmed && !is_tail_stripe_key(entry.key)) {
-      if (is_missing && is_interrupted_write(entry.record, *lookup)) co_return absl::OkStatus();
+      if (is_missing && is_interrupted_write(entry.record, membership_interval, *lookup)) co_return absl::OkStatus();
       if (!options_.is_latest) {
         ++result_.unconfirmed_record_count;
         co_return absl::OkStatus();
@@ -326,6 +363,8 @@ class VolumeImporter {
   Storage& volume_;
   RecordStore records_;
   StoredMap stored_;
+  Epoch first_confirmed_epoch_ = 0;
+  NodeId node_id_ = 0;  // Of the volume.
   TenantFilter tenants_;
   ImportOptions options_;
   ReferenceChecker references_{maps_};

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "server/node/startup/rollback_fixture.h"
+#include "server/node/startup/volume_fixture.h"
 #include "server/s3/bucket/configuration.h"
 #include "server/s3/schema.h"
 
@@ -169,6 +170,30 @@ TEST_P(SupersededVolumeTest, DoesNotCountAsASurvivor) {
 
   EXPECT_GT(mistakes_->import_volume(last_volume, {.is_latest = true}).value().restored_group_count, 0);
   run_for(10s);
+  EXPECT_EQ(read_record("key").metadata, "new");
+}
+
+// Version 0.6.0 confirms no record. The parameter is whether its write is so old that `tombstone_epoch` has passed it.
+// Otherwise the volume has no earlier record that is confirmed.
+class EarlierReleaseImportTest : public ImportOrderTest, public testing::WithParamInterface<bool> {
+ protected:
+  EarlierReleaseImportTest() {
+    if (!GetParam()) config_.controller.initial_format_version = kPreviousFormatVersion;
+    if (GetParam()) shorten_collection();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, EarlierReleaseImportTest, testing::Bool());
+
+TEST_P(EarlierReleaseImportTest, RestoresAnUnconfirmedOverwriteFromAFinalizedVolume) {
+  write_value("key", "old");
+  SimDisk volume = roll_back_volumes([&] {
+    write_value("key", "new");
+    if (!GetParam()) expect_ok(run_task(cluster_->get_admin().finalize_upgrade()));
+    run_for(GetParam() ? 30s : 2s);
+  });
+  clear_confirmations(cluster_->get_simulator(), volume, GetParam() ? "key" : "");
+  ASSERT_EQ(read_record("key").metadata, "old");
+  expect_ok(mistakes_->import_volumes({volume}, {.is_latest = true}));
   EXPECT_EQ(read_record("key").metadata, "new");
 }
 
