@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "server/s3/multipart/abort_mark.h"
 #include "server/s3/multipart/upload_closer.h"
 #include "server/s3/object/conflict_backoff.h"
 
@@ -33,7 +34,9 @@ Task<Status> order_parts_with_completions(Operation& operation, TenantStore& sto
   const Result<Record> record = co_await store.read_record(make_upload_key(upload.name, upload.id));
   if (!record.ok()) co_return record.status();
   if (!record->exists) co_return make_missing_upload_error();
-  if (parts.empty() || (!had_pointers && !has_completion_or_watched_parts(*record))) co_return absl::OkStatus();
+  const bool is_marked = has_abort_mark(*record);
+  if (parts.empty() || (!is_marked && !had_pointers && !has_completion_or_watched_parts(*record)))
+    co_return absl::OkStatus();
 
   ConflictBackoff backoff(store.get_runtime());
   while (true) {
@@ -48,8 +51,9 @@ Task<Status> order_parts_with_completions(Operation& operation, TenantStore& sto
       status = co_await closer.finish_completion(std::move(current));
     } else {
       // A completion lists the parts after it has read the version that it replaces, so any later version suffices.
-      if (current.version != record->version || !may_conflict_with_completion(current, parts, had_pointers))
-        co_return absl::OkStatus();
+      // An abort that deletes a later version was still running after the commit of the parts.
+      if (current.version != record->version) co_return absl::OkStatus();
+      if (!is_marked && !may_conflict_with_completion(current, parts, had_pointers)) co_return absl::OkStatus();
       status = co_await replace_upload_state(store, current, {.age = current.state.age});
       // A full cluster accepts the key only without its age.
       if (absl::IsOutOfRange(status)) status = co_await replace_upload_state(store, current, {});

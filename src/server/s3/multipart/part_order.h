@@ -8,7 +8,8 @@
 namespace tierq::s3 {
 
 // Call after `parts` were current. Succeeds if the upload is open, and no completion can use other content that one of
-// them has replaced. `had_pointers` is false only if they are known to have replaced no pointer.
+// them has replaced. `had_pointers` is false only if they are known to have replaced no pointer. It also ends the
+// aborts that had stopped before: see abort_mark.h.
 Task<Status> order_parts_with_completions(Operation& operation, TenantStore& store, const Upload& upload,
                                           const std::vector<StoredPart>& parts, bool had_pointers);
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <iterator>
 
+#include "server/s3/multipart/abort_mark.h"
+#include "server/s3/request/error.h"
 #include "storage/store/collection_entry.h"
 
 namespace tierq::s3 {
@@ -19,8 +21,9 @@ struct WatchingUploadState {
 
 constexpr char kWatchingStateFormatVersion = 2;
 
-// Version 0.6.0 stores it in place of `kFormatVersion` in the metadata of an upload that has a completion.
-constexpr char kCompletingUploadFormatVersion = 2;
+// In place of `kFormatVersion` in the metadata of an upload, it is the abort mark. Version 0.7.0 ignores it. Version
+// 0.6.0 stores it beside a completion, where it has no effect.
+constexpr char kMarkedUploadFormatVersion = 2;
 
 Status decode_upload_content(Bytes content, Upload& upload) {
   if (!content.starts_with(kWatchingStateFormatVersion)) {
@@ -37,14 +40,20 @@ Status decode_upload_content(Bytes content, Upload& upload) {
 }
 
 // Replaces `upload.version`, and updates it.
-Task<Status> write_upload_key(TenantStore& store, Upload& upload, Bytes content) {
+Task<Status> write_upload_key(TenantStore& store, Upload& upload, Bytes content, bool is_marked = false) {
   const auto writer =
       co_await store.write_bytes(make_upload_key(upload.name, upload.id), std::move(content), upload.version);
   if (!writer.ok()) co_return writer.status();
-  if (Status status = co_await store.commit_object(**writer, encode_stored(upload.metadata)); !status.ok())
-    co_return status;
+  Bytes metadata = encode_stored(upload.metadata);
+  if (is_marked) metadata.front() = kMarkedUploadFormatVersion;
+  if (Status status = co_await store.commit_object(**writer, std::move(metadata)); !status.ok()) co_return status;
   upload.version = (*writer)->get_version();
   co_return absl::OkStatus();
+}
+
+// A full cluster accepts a key without content.
+Bytes encode_upload_state(const UploadState& state) {
+  return state.completion || state.age > Duration::zero() ? encode_stored(state) : Bytes();
 }
 
 }  // namespace
@@ -59,7 +68,7 @@ const WatchedPart* find_watched_part(const Upload& upload, std::uint16_t part_nu
 }
 
 Result<UploadMetadata> decode_upload_metadata(Bytes stored) {
-  if (stored.starts_with(kCompletingUploadFormatVersion)) stored.front() = kFormatVersion;
+  if (stored.starts_with(kMarkedUploadFormatVersion)) stored.front() = kFormatVersion;
   return decode_stored<UploadMetadata>(stored);
 }
 
@@ -85,10 +94,8 @@ bool has_completion_or_watched_parts(const Record& record) {
 }
 
 Task<Status> replace_upload_state(TenantStore& store, Upload& upload, UploadState state) {
-  // A full cluster accepts a key without content.
-  Bytes content;
-  if (state.completion || state.age > Duration::zero()) content = encode_stored(state);
-  if (Status status = co_await write_upload_key(store, upload, std::move(content)); !status.ok()) co_return status;
+  if (Status status = co_await write_upload_key(store, upload, encode_upload_state(state)); !status.ok())
+    co_return status;
   upload.state = std::move(state);
   upload.watched_parts.clear();
   co_return absl::OkStatus();
@@ -109,6 +116,19 @@ Task<Status> add_watched_parts(TenantStore& store, Upload& upload, std::vector<W
 Task<Status> close_upload(TenantStore& store, const Upload& upload, const Bytes& credit) {
   return store.delete_object(make_upload_key(upload.name, upload.id), upload.version, nullptr,
                              credit + Bytes(kAbortMarker));
+}
+
+bool has_abort_mark(const Record& record) { return record.metadata.starts_with(kMarkedUploadFormatVersion); }
+
+Task<Status> mark_and_close_upload(TenantStore& store, Upload upload, const Bytes& credit) {
+  const Bytes content = encode_upload_state({.age = upload.state.age});
+  Status status = co_await write_upload_key(store, upload, content, /*is_marked=*/true);
+  if (absl::IsOutOfRange(status) && !content.empty())
+    status = co_await write_upload_key(store, upload, {}, /*is_marked=*/true);
+  if (!status.ok()) co_return status;
+  // The mark has paid. A second wait for admission would give concurrent parts time to remove every mark.
+  TenantStore free_store = store.make_check_store();
+  co_return convert_busy_to_unavailable(co_await close_upload(free_store, upload, credit));
 }
 
 bool is_abort_tombstone(const Record& record) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "server/s3/bucket/orphaned_objects.h"
+#include "server/s3/multipart/abort_mark.h"
 #include "server/s3/multipart/upload_collector.h"
 #include "server/s3/multipart/upload_credit.h"
 #include "server/s3/object/conflict_backoff.h"
@@ -232,7 +233,7 @@ Task<Result<bool>> UploadCloser::resolve_completion(Upload& upload, bool is_abor
   }
 
   // The key has left the base. If the manifest came between and a response has shown it, this write has a conflict.
-  const Status status = is_abort ? co_await close_upload(store_, upload) : co_await reopen_upload(upload);
+  const Status status = is_abort ? co_await mark_and_close_upload(store_, upload) : co_await reopen_upload(upload);
   if (!status.ok()) co_return status;
   co_return is_abort;
 }
@@ -254,7 +255,7 @@ Task<Result<bool>> UploadCloser::abort_upload(ObjectName name, UniqueId id, bool
     } else {
       Bytes credit;
       if (needs_credit) credit = co_await make_abort_credit(store_, name, id);
-      if (Status status = co_await close_upload(store_, upload, credit); !status.ok()) is_aborted = status;
+      if (Status status = co_await mark_and_close_upload(store_, upload, credit); !status.ok()) is_aborted = status;
     }
     if (!absl::IsAlreadyExists(is_aborted.status())) co_return is_aborted;
     if (Status status = co_await backoff.wait_for_retry(); !status.ok()) co_return status;

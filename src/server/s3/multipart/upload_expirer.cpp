@@ -1,5 +1,6 @@
 #include "server/s3/multipart/upload_expirer.h"
 
+#include "server/s3/multipart/abort_mark.h"
 #include "server/s3/s3_limits.h"
 
 namespace tierq::s3 {
@@ -58,7 +59,7 @@ Task<Status> UploadExpirer::visit_upload(TenantStore& store, const KeyedRecord& 
     if (age >= kUploadLifetime) {
       AffectedUpload affected{upload.id, upload.name};
       Status status = co_await flag_upload(store, affected, entry.key);
-      if (status.ok()) status = co_await close_upload(store, upload);
+      if (status.ok()) status = co_await mark_and_close_upload(store, upload);
       collect_upload(std::move(affected), /*has_completion=*/false);
       co_return status;
     }

@@ -1,4 +1,5 @@
 #include <array>
+#include <vector>
 
 #include "server/node/cluster_fixture.h"
 #include "storage/store/record_store.h"
@@ -116,6 +117,42 @@ class AcknowledgementTest : public ClusterFixture {
   void erase_proposal_reminders(const ObjectWriter& writer) {
     const WriteNotice notice{.confirmations = {{make_tenant_key(tenant_, "object"), writer.get_version()}}};
     for (NodeId node = 0; node < cluster_->get_node_count(); ++node) expect_ok(call_node(node, notice).status());
+  }
+
+  struct Reminder {
+    NodeId node = 0;
+    Bytes key;
+    Bytes value;
+  };
+
+  std::vector<Reminder> list_proposal_reminders() {
+    const Bytes prefix = make_storage_key(KeySpace::kNodeMetadata, std::string_view("proposal"));
+    std::vector<Reminder> reminders;
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+      expect_ok(cluster_->get_node_storage(node).scan(prefix, get_prefix_end(prefix), [&](auto key, auto value) {
+        reminders.push_back({node, Bytes(key), Bytes(value)});
+        return true;
+      }));
+    }
+    return reminders;
+  }
+
+  // The nodes then have the state that they would have if they had been unable to run a ballot since.
+  void restore_proposal_reminders(const std::vector<Reminder>& reminders) {
+    for (const Reminder& reminder : reminders) {
+      WriteBatch batch;
+      batch.put(reminder.key, reminder.value);
+      cluster_->get_node_storage(reminder.node).write(std::move(batch), [](const Status& status) {
+        expect_ok(status);
+      });
+      run_for(1s);
+      restart_node(reminder.node);
+      expect_ok(cluster_->wait_until_settled(2min));
+    }
+  }
+
+  Status head_object() {
+    return run_task(cluster_->get_gateway(1).get_objects().head_object(make_gateway_context(1), "object")).status();
   }
 
   std::optional<Status> outcome_;
@@ -320,6 +357,50 @@ TEST_F(AcknowledgementTest, AnExpiredProposalDoesNotBlockItsKeyWhileAMemberIsDow
   run_for(20s);
   const Status status = commit_write(*write_stripes("object", 1, Version{}, 1), 1);
   EXPECT_TRUE(status.ok() || absl::IsAlreadyExists(status)) << status;
+}
+
+TEST_F(AcknowledgementTest, NodesNeitherCommitAProposalWhoseShardsWereLostNorBlockItsKey) {
+  start_cluster();
+  const auto members = find_head_members();
+  const auto writer = write_stripes("object", 1, Version{});
+  interrupt_conditional_write(*writer);
+  run_for(100ms);
+  const std::vector<Reminder> reminders = list_proposal_reminders();
+  ASSERT_GE(reminders.size(), kReadQuorum);
+  erase_proposal_reminders(*writer);
+  ASSERT_FALSE(wait_for_commit().ok());
+  for (std::size_t index = 0; index < 4; ++index) {
+    restart_node(members[index], RestartDisk::kEmpty);
+    expect_ok(cluster_->wait_until_settled(2min));
+  }
+  restore_proposal_reminders(reminders);
+  run_for(20s);
+  ASSERT_EQ(list_proposal_reminders().size(), reminders.size());
+  EXPECT_TRUE(absl::IsNotFound(head_object()));
+  expect_ok(commit_write(*write_stripes("object", 1, Version{}, 1), 1));
+  run_for(30s);
+  EXPECT_TRUE(list_proposal_reminders().empty());
+  expect_readable_without({members[0], members[1]});
+}
+
+TEST_F(AcknowledgementTest, NodesDropAnExpiredProposalWithoutCommittingIt) {
+  config_.controller.write_timeout = 5s;
+  start_cluster();
+  const auto writer = write_stripes("object", 1, Version{});
+  interrupt_conditional_write(*writer);
+  run_for(100ms);
+  const std::vector<Reminder> reminders = list_proposal_reminders();
+  ASSERT_GE(reminders.size(), kReadQuorum);
+  erase_proposal_reminders(*writer);
+  ASSERT_FALSE(wait_for_commit().ok());
+  run_for(20s);
+  ASSERT_GT(fetch_map().min_write_epoch, writer->get_version().epoch);
+  restore_proposal_reminders(reminders);
+  run_for(10s);
+  EXPECT_TRUE(list_proposal_reminders().empty());
+  kill_node(find_head_members()[0]);
+  EXPECT_TRUE(absl::IsNotFound(head_object()));
+  expect_ok(commit_write(*write_stripes("object", 1, Version{}, 1), 1));
 }
 
 TEST_F(AcknowledgementTest, TheCheckOfALargeWriteWithoutFaultsCostsNoMessagePerStripe) {

@@ -156,8 +156,9 @@ TEST(CompletionTest, AnAbortThatLosesToAnInterruptedAbortCollectsTheParts) {
   StalledRequestFixture fixture;
   const Call abort{"DELETE", fixture.prepare_completion().target};
   ASSERT_TRUE(fixture.interrupt_call(abort, 1, Interruption::kStall));
-  fixture.store.on_change = [](const Bytes& key) {
-    return key.starts_with("g?") ? absl::OkStatus() : absl::UnavailableError("the reply is lost");
+  fixture.store.on_change = [&](const Bytes& key) {
+    const bool is_abort_mark = key.starts_with("u") && fixture.count_keys("u") > 0;
+    return key.starts_with("g?") || is_abort_mark ? absl::OkStatus() : absl::UnavailableError("the reply is lost");
   };
   EXPECT_EQ(fixture.send_to_other_gateway(abort), "ServiceUnavailable");
   fixture.store.on_change = [](const Bytes&) { return absl::OkStatus(); };
