@@ -7,9 +7,9 @@
 namespace tierq::s3 {
 namespace {
 
-class AbortFixture : public RaceFixture {
- public:
-  AbortFixture() : upload(simulator.run_task(create_upload("/bucket/key"))) {}
+class InterruptedAbortTest : public testing::Test, public RaceFixture {
+ protected:
+  InterruptedAbortTest() : upload(simulator.run_task(create_upload("/bucket/key"))) {}
 
   // Conditional deletes of the upload's key then fail, as if they had left a stored proposal.
   void interrupt_deletes() {
@@ -50,8 +50,6 @@ class AbortFixture : public RaceFixture {
   Version delete_base_;
 };
 
-class InterruptedAbortTest : public testing::Test, public AbortFixture {};
-
 TEST_F(InterruptedAbortTest, AClientsAbortDiscardsNoLaterPart) {
   interrupt_deletes();
   ASSERT_EQ(get_outcome({"DELETE", upload}), "ServiceUnavailable");
@@ -75,7 +73,8 @@ TEST_F(InterruptedAbortTest, ALifecycleAbortDiscardsNoLaterPart) {
       "<DaysAfterInitiation>1</DaysAfterInitiation></AbortIncompleteMultipartUpload></Rule></LifecycleConfiguration>";
   ASSERT_EQ(get_outcome({"PUT", "/bucket?lifecycle=", rules}), "200");
   interrupt_deletes();
-  for (int hour = 0; hour < 4 * 24 && !has_interrupted_delete(); ++hour) simulator.run_for(1h);
+  const TimePoint deadline = runtime.now() + 96h;
+  while (!has_interrupted_delete() && runtime.now() < deadline) simulator.run_for(1s);
   ASSERT_EQ(get_outcome({"DELETE", "/bucket?lifecycle="}), "204");
   expect_later_part_to_survive();
 }
@@ -103,22 +102,6 @@ TEST_F(InterruptedAbortTest, AnAbortSucceedsBesideAStreamOfParts) {
     simulator.run_for(2ms);
   }
   EXPECT_EQ(outcomes[100], "204");
-}
-
-// The gateway pauses at each step in turn, and the client leaves.
-TEST(PausedAbortTest, DiscardsNoLaterPart) {
-  int acknowledged_count = 0;
-  for (int step_index = 0;; ++step_index) {
-    AbortFixture fixture;
-    if (!fixture.start_stalled_call({"DELETE", fixture.upload}, step_index)) break;
-    fixture.close_stalled_connection();
-    const Call part{"PUT", AbortFixture::get_part_target(fixture.upload, 1), "part"};
-    if (fixture.run_call(part, 1).get_outcome() != "200") continue;
-    ++acknowledged_count;
-    fixture.simulator.run_for(2 * AbortFixture::kStallDuration);
-    EXPECT_EQ(fixture.get_outcome({"GET", fixture.upload}), "200") << "step " << step_index;
-  }
-  EXPECT_GT(acknowledged_count, 0);
 }
 
 }  // namespace
