@@ -56,13 +56,13 @@ test-rates: all
 	scripts/install-dependencies.sh test
 	/usr/bin/python3 -B tests/independent/audit.py local --tierq build/bin/tierq --schedule slow-disks
 
-# A rolling upgrade from the previous release, and a return to it. CI does not run it, because it builds that release.
-PREVIOUS_COMMIT := abdb1ea4
-PREVIOUS_PROGRAM := build/$(PREVIOUS_COMMIT)/build/bin/tierq
+# A rolling upgrade from each of the last two releases, and a return to it. CI does not run it, because it builds them.
+PROGRAM_0_7_0 := build/abdb1ea4/build/bin/tierq
 
-test-upgrade: all $(PREVIOUS_PROGRAM)
+test-upgrade: all $(PROGRAM_0_6_0) $(PROGRAM_0_7_0)
 	scripts/install-dependencies.sh test
-	/usr/bin/python3 -B tests/storage/upgrade/previous_release_test.py $(PREVIOUS_PROGRAM) build/bin/tierq
+	/usr/bin/python3 -B tests/storage/upgrade/previous_release_test.py $(PROGRAM_0_6_0) build/bin/tierq
+	/usr/bin/python3 -B tests/storage/upgrade/previous_release_test.py $(PROGRAM_0_7_0) build/bin/tierq
 
 # The program of the commit `%`.
 build/%/build/bin/tierq:

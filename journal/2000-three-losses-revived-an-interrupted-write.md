@@ -26,6 +26,9 @@ With fewer sources than a read quorum, a later confirmed write wins. A read igno
 - I assumed that the marking by merges was enough. A restarted member whose five sources all have the record sees no difference, so six restarted holders returned it. A member now reports every unconfirmed record from before its start as
   awaiting confirmation, until one of its merges has had seven members. Doing that for good would be simpler, but after a power loss the keys of the writes in flight would need seven members for hours.
 
+- The marking by merges first applied to every format. `Upgrade.RepairsStripesOfVersion030` and `050` then failed in 6 of 9 runs: those releases confirm nothing, so their acknowledged records needed seven members for 2 s after a catch-up,
+  under a `healthy` status. A cluster of format 3 now marks none, as after a restart. It can therefore still return an unanswered write that is later abandoned, until its upgrade is finalized.
+
 **What remains.** A merge still waits for silent members, and so withholds its vote for all keys, in two cases. One is two fenced, interrupted writes of one key with different holders, beside three missing members
 (`KnownIssueInterruptedWrite.*`). The holders of the higher one may have had the lower one, so it may have been read, and its shards may also be gone: neither choice is safe. The other, from reading the code, is an outdated record
 whose sources have all restarted without voting since. Both end when a silent member returns or goes out.

@@ -9,7 +9,9 @@
 namespace tierq::cli {
 namespace {
 
-std::string check_not_empty(const std::string& text) { return text.empty() ? "the value is empty" : ""; }
+std::string check_not_empty(const std::string& text) {
+  return text.empty() ? "expected a value that is not empty" : "";
+}
 
 std::string normalize_integer(std::string& text) {
   std::int64_t value = 0;

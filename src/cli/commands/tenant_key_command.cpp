@@ -40,12 +40,6 @@ Result<Duration> parse_expiry(const std::string& text) {
   return absl::ToChronoNanoseconds(time - absl::UnixEpoch());
 }
 
-// An empty value, as from an unset variable, would otherwise give a key without the restriction.
-Result<std::string> parse_restriction(const std::string& text) {
-  if (text.empty()) return absl::InvalidArgumentError("expected a value that is not empty");
-  return text;
-}
-
 Json describe_key(const AddedKey& key, bool with_secret) {
   const KeyScope& scope = key.scope;
   const auto describe_text = [](const std::string& text) { return text.empty() ? Json() : Json(text); };
@@ -70,10 +64,10 @@ Task<Status> add_key(AdminClient& admin, bool json, KeyOptions options) {
                       .name = options.tenant,
                       .key_scope = options.scope,
                       .key_nonce = (std::uint64_t{entropy()} << 32U) | entropy()};
-  Status status = parse_flag("--expires", options.expiry, change.key_scope.expiry_time, parse_expiry);
-  status.Update(parse_flag("--class", options.class_name, change.key_scope.class_name, parse_restriction));
-  status.Update(parse_flag("--bucket", options.bucket, change.key_scope.bucket, parse_restriction));
-  status.Update(parse_flag("--prefix", options.prefix, change.key_scope.prefix, parse_restriction));
+  change.key_scope.class_name = options.class_name.value_or("");
+  change.key_scope.bucket = options.bucket.value_or("");
+  change.key_scope.prefix = options.prefix.value_or("");
+  const Status status = parse_flag("--expires", options.expiry, change.key_scope.expiry_time, parse_expiry);
   if (!status.ok()) co_return status;
   const Result<std::vector<Tenant>> tenants = co_await admin.change_tenants({change});
   if (!tenants.ok()) co_return tenants.status();

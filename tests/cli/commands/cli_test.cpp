@@ -562,7 +562,7 @@ TEST_F(CliTest, RefusesEmptyValuesAndReadsIntegersAsDecimal) {
         "group abandon '' --accept-data-loss", "disk drain 3 ''", "tenant key add web --bucket ''",
         "node import old --config file --tenant-id ''"}) {
     EXPECT_EQ(run_script(fmt::format("tierq {}", arguments)), 2) << arguments;
-    EXPECT_THAT(output, HasSubstr("the value is empty"));
+    EXPECT_THAT(output, HasSubstr("expected a value that is not empty"));
   }
   EXPECT_EQ(run_script("tierq group abandon 0x10 --accept-data-loss"), 2);
   EXPECT_THAT(output, HasSubstr("expected a decimal integer"));

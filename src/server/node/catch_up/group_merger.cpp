@@ -61,8 +61,9 @@ std::size_t count_voting_holders(const auto& copies, Version version) {
 // A member that has restarted, or takes `record` from another, learns only here that a commit quorum may lack it.
 void mark_if_unfinished(const NodeState& node, const Membership& membership, std::string_view key, const Record& record,
                         const auto& copies, std::size_t source_count) {
-  if (record.is_confirmed || record.version == Version{} || is_tail_stripe_key(key) ||
-      record.version.epoch < node.maps.get_map().tombstone_epoch ||
+  // Before format 4, acknowledged records lack a confirmation too, and must stay readable from five members.
+  if (!node.maps.get_map().has_format4() || record.is_confirmed || record.version == Version{} ||
+      is_tail_stripe_key(key) || record.version.epoch < node.maps.get_map().tombstone_epoch ||
       count_voting_holders(copies, record.version) >= std::min(source_count, kCommitQuorum) ||
       node.unconfirmed_records.is_unconfirmed(key, record.version))
     return;
