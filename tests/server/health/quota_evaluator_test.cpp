@@ -1,5 +1,6 @@
 #include "server/gateway/object/quota_evaluator.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "storage/store/dirty_flag.h"
@@ -76,6 +77,34 @@ TEST_F(QuotaEvaluatorTest, BesideFrozenGroupsAWriteNeedsRoomInTheTotalAndInTheSh
   EXPECT_EQ(add_ledger(60 + 39, {}, make_frozen(60)), kOk);
   EXPECT_EQ(add_ledger(60 + 40, {}, make_frozen(60)), kUnavailable);
   EXPECT_EQ(add_ledger(10 * kQuota, {}, make_frozen(1)), kUnavailable);
+}
+
+// Two sides of two groups each. One holds replaced parts of twice the quota, and the other their collection entries.
+class KnownIssueEscrowGarbage : public testing::Test {
+ protected:
+  static constexpr std::int64_t kLiveBytes = 20;
+
+  // Measures the groups of `side`, which then takes bytes until it is refused. Returns their number.
+  static std::int64_t fill_side(GroupId side) {
+    const std::int64_t side_bytes = side == 0 ? kLiveBytes + (2 * kQuota) : -2 * kQuota;
+    UsageLedger ledger{{{kTenant, kLiveBytes}}};
+    for (std::int64_t added_bytes = 0;; ++added_bytes) {
+      LedgerUpdate update(ledger, /*has_previous=*/true, kGroupCount);
+      for (GroupId group = 0; group < kGroupCount; ++group) {
+        if (group % 2 != side) update.add_missing_group(group);
+      }
+      update.add_sum(update.get_group_class(side), {{kTenant, side_bytes + added_bytes}},
+                     {{kTenant, added_bytes == 0 ? 0 : 1}});
+      ledger = update.make_ledger();
+      if (!QuotaEvaluator().check_quota(kTenant, kQuota, {ledger, TimePoint()}, kGroupCount, TimePoint()).ok())
+        return added_bytes;
+    }
+  }
+};
+
+TEST_F(KnownIssueEscrowGarbage, PartsThatAFrozenEntrySubtractsTakeNothingFromTheShare) {
+  const std::int64_t total_bytes = kLiveBytes + fill_side(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(total_bytes, kQuota / 2), "Which is: 20");
 }
 
 TEST_F(QuotaEvaluatorTest, ABriefFreezeChangesNoAnswer) {
