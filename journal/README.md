@@ -671,3 +671,65 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [1846](1846-figures-of-earlier-versions.md) Figures of 0.5.0 and 0.6.0
 - [1855](1855-release-checks-of-0.7.0.md) The release checks of 0.7.0: soaks, fresh seeds, upgrades and regression cases
 - [1803](1803-the-schedulers-checks-of-0.7.0.md) The scheduler's checks of 0.7.0
+
+## Version 0.8.0
+
+- [2000](2000-three-losses-revived-an-interrupted-write.md) Three missing members revived an interrupted write
+- [2001](2001-an-import-committed-an-interrupted-write.md) `import --latest` committed an interrupted write
+- [2002](2002-requests-without-a-change-were-unordered.md) Requests that changed nothing were acknowledged unordered
+- [2003](2003-stored-proposals-were-committed-late.md) A stored proposal was committed by a much later request
+- [2004](2004-campaigns-after-the-interrupted-writes.md) Campaigns after the fixes of interrupted writes
+- [2005](2005-an-unanswered-abort-discarded-a-later-part.md) An unanswered abort discarded a later part
+- [2020](2020-writers-choose-disks.md) A full or failed disk excluded its whole node
+- [2021](2021-domains-that-the-status-did-not-name.md) The loss of a rack or zone that the status did not name
+- [2022](2022-replaced-disks-under-a-write.md) A PUT was acknowledged although its disks had been replaced
+- [2023](2023-the-scrub-reads-the-device.md) The scrub verified the page cache, and skipped shards
+- [2024](2024-incomplete-objects.md) `healthy` beside objects that had lost a stripe or a part
+- [2025](2025-the-protection-campaign.md) The protection campaign
+- [2026](2026-small-objects-before-lost-stripes.md) Repair examined thousands of lost stripes before the last copies of small objects
+- [2027](2027-the-stop-check-and-missed-writes.md) The stop check did not know of writes that two members had missed
+- [2040](2040-storage-format-6.md) A second finalization, for the fixes of 0.8.0
+- [2041](2041-a-failed-disk-erased-the-listing-index.md) A hung disk removed live keys from all listings (leads-1)
+- [2042](2042-configurations-passed-for-paxos-state.md) Configurations of buckets `a*` and `p*` passed for Paxos state (access-1, access-2)
+- [2043](2043-a-proposal-counted-as-credit.md) In every 256th epoch, conditional writes counted as quota credit (leads-5)
+- [2044](2044-a-backup-newer-than-the-volumes.md) A backup that is newer than the restored volumes (leads-3, operations-3)
+- [2045](2045-a-second-recover-took-the-first-ones-result.md) A second `recover` reported the first one's result (leads-8)
+- [2046](2046-empty-and-octal-arguments.md) `recover --lost ""` gave up node 0 (operations-14)
+- [2047](2047-lost-output-and-silent-crashes.md) Commands lost their output silently, and crashes left no stack (operations-15)
+- [2048](2048-undeclared-mount-points-were-formatted.md) Undeclared mount points were formatted (volumes-12)
+- [2049](2049-revoked-configurations-returned.md) Revoked configurations returned after an abandonment (J1)
+- [2050](2050-recreating-a-lost-bucket-deleted-its-objects.md) Recreating a lost bucket deleted all its objects (operator-1)
+- [2051](2051-an-import-undid-conditional-writes.md) An import undid conditional writes (operator-2)
+- [2052](2052-an-import-replaced-a-bucket.md) An import replaced a bucket, and with it a later ACL (operator-3)
+- [2053](2053-a-former-member-counted-as-a-survivor.md) A former member counted as a survivor (operator-4)
+- [2054](2054-returning-nodes-erased-last-copies.md) Returning nodes erased the last copies of records (L1)
+- [2055](2055-what-no-import-or-restore-can-decide.md) What no import or restore can decide (J5, J9, J11, J2, J6, J13)
+- [2056](2056-an-import-revived-collected-parts.md) An import revived collected parts (operator-11)
+- [2057](2057-old-keys-of-an-abandoned-group.md) An import restored no old key of an abandoned group (J5)
+- [2058](2058-an-import-skipped-writes-of-0-6-0.md) `import --latest` skipped the writes of 0.6.0 (fixcore-3)
+- [2070](2070-a-manifest-that-its-replacer-never-saw.md) A manifest that its replacer never saw
+- [2071](2071-counting-behind-erasures.md) Deleted parts counted while other parts were erased
+- [2072](2072-parts-that-count-again.md) Parts counted again while they were erased
+- [2073](2073-replaced-attempts-of-open-uploads.md) Replaced attempts of an open upload kept counting
+- [2074](2074-a-lost-delete-cut-a-download.md) A delete that lost to an overwrite cut a download
+- [2075](2075-quotas-in-escrow.md) Quotas in escrow
+- [2090](2090-preflights-blocked-a-gateway.md) Three unsigned preflights a second stalled a gateway (access-3)
+- [2091](2091-the-access-cache-had-no-expiry.md) The cache of CORS rules grew without a bound, and was scanned at each miss (access-14, limits-5, access-12)
+- [2092](2092-a-forms-file-name-was-expanded-without-a-bound.md) A form of 19 KB held 8 MiB (access-4)
+- [2093](2093-requests-that-amazon-s3-accepts.md) Requests of real clients that were refused or misread (review-4, clients-3, clients-4)
+- [2094](2094-acls-that-published-too-much.md) ACLs that published more than their sender meant (J17, clients-5)
+- [2095](2095-aborted-downloads-counted-as-ok.md) Aborted downloads counted as `ok` (operations-13)
+- [2096](2096-a-node-aborted-without-a-thread.md) A node aborted if it could not start a thread (review-5)
+- [2097](2097-two-holes-that-no-gateway-can-close.md) Two holes that no gateway can close (J15, J16)
+- [2098](2098-holes-in-the-fixes-of-recovery-and-acls.md) Eight holes in the fixes of the upgrade, the recovery and the ACLs (fixops-1 to fixops-8)
+- [2120](2120-one-wall-clock-could-expire-objects.md) One wrong wall clock could expire objects early (L3, J8)
+- [2121](2121-rewritten-puts-shared-a-date.md) Overlapping PUTs shared a date (clients-2)
+- [2140](2140-simulated-links-have-a-capacity.md) Simulated links have a rate and a queue
+- [2141](2141-a-slow-link-was-taken-for-silence.md) A slow link was taken for silence
+- [2142](2142-one-late-node-stalled-small-reads.md) One late node stalled small reads at every gateway
+- [2143](2143-retries-kept-a-link-saturated.md) Retries kept a link saturated
+- [2144](2144-status-calls-stopped-the-leader.md) Status calls stopped the leader
+- [2145](2145-the-status-blamed-healthy-nodes.md) The status blamed the healthy nodes
+- [2160](2160-unannounced-client-timeouts.md) A client timeout took a throttled tenant to zero
+- [2161](2161-transfers-above-the-limit.md) Transfers collapsed above the limit
+- [2200](2200-open-bugs-after-the-checks-of-0.7.0.md) Open bugs from the independent checks of 0.7.0
