@@ -24,6 +24,9 @@ constexpr Duration kMinWidenDelay = 3ms;
 constexpr int kLateFactor = 4;
 constexpr int kLateLifetimeFactor = 50;
 
+// A distant member's reply may take this many round trips if TCP retransmits a segment in each direction.
+constexpr int kLateRoundTripCount = 8;
+
 // An attempt is repeated after this long, because a frame may have been lost with its connection.
 constexpr Duration kAttemptTimeout = 500ms;
 
@@ -366,6 +369,20 @@ class LookupRound {
     return calls_.get_outstanding_count() == 0 || maps_.get_retry_budget().try_spend() || mark_late_members(start);
   }
 
+  // Whether `delay` is explained by a round trip that more than a third of the nodes share, as at a remote site. Too
+  // many members have it for lookups to avoid it, and avoiding some of those nodes would leave their disks idle.
+  [[nodiscard]] bool is_delay_shared(NodeId node, Duration delay) const {
+    const Duration round_trip_time = maps_.get_node_peer(node).get_round_trip_time();
+    if (delay >= kLateRoundTripCount * round_trip_time) return false;
+    const std::vector<NodeInfo>& nodes = maps_.get_map().nodes;
+    std::size_t distant_count = 0;
+    for (std::size_t id = 0; id < nodes.size(); ++id) {
+      if (nodes[id].up && 2 * maps_.get_node_peer(static_cast<NodeId>(id)).get_round_trip_time() >= round_trip_time)
+        ++distant_count;
+    }
+    return 3 * distant_count > nodes.size();
+  }
+
   // Returns true if an outstanding member is late. One prompt member, which may share this machine, shows nothing.
   bool mark_late_members(TimePoint start) {
     const TimePoint now = runtime_.now();
@@ -373,7 +390,7 @@ class LookupRound {
     if (reply_count_ < 2 || now - start < std::max(timeout, kLateFactor * (last_reply_time_ - start))) return false;
     bool has_late_member = false;
     for (std::size_t index = 0; index < kGroupSize; ++index) {
-      if (!asked_[index] || answered_[index]) continue;
+      if (!asked_[index] || answered_[index] || is_delay_shared(nodes_[index], now - start)) continue;
       has_late_member |= maps_.get_late_nodes().try_mark_late(nodes_[index], maps_.get_map().nodes.size(), now,
                                                               kLateLifetimeFactor * timeout);
     }

@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "scheduling/scenarios/simulated_run.h"
@@ -29,6 +30,33 @@ loss = 0.02
 )"));
   EXPECT_LT(compute_work_ratio(run, {3s, 8s}), 1.03);
   EXPECT_GT(run.get_disk_share(IoClass::kSilver, {3s, 8s}), 0.35);
+}
+
+// The disks' utilization by a saturating reader, once the distant nodes have emptied the gateways' retry budgets.
+double measure_disk_share(int distant_node_count) {
+  const SimulatedRun run(make_scenario("9s", fmt::format(R"([[tenants]]
+name = "reader"
+load = "saturate"
+read_fraction = 1.0
+keys = 2000
+key_skew = 0
+[[events]]
+at = "0s"
+action = "slow_network"
+count = {}
+round_trip = "80ms"
+)",
+                                                         distant_node_count)));
+  return run.get_disk_share(IoClass::kSilver, {4s, 9s});
+}
+
+TEST(SlowLink, DisksStayBusyIfHalfOfTheNodesAreDistant) { EXPECT_GT(measure_disk_share(6), 0.81); }
+
+// Up to a third of the nodes count as late, and reads avoid their disks.
+TEST(KnownIssueSlowLink, DisksStayBusyIfAThirdOfTheNodesAreDistant) {
+  const double disk_share = measure_disk_share(4);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(disk_share, 0.9), "disk_share");
+  EXPECT_GT(disk_share, 0.7);
 }
 
 // Each gateway sends too few writes to learn of the slow disks from its own overdue ones.
