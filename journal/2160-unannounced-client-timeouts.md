@@ -2,6 +2,8 @@
 
 **Found by** the independent check of the scheduler's promises on a client's record (record-1).
 
+[2162](2162-cancellations-refused-other-clients.md) removes the early refusals that this entry describes.
+
 **Symptom.** A tenant with a reservation of 100 and a limit of 125 sent 200 GETs per second. Its client closed each connection after 3 s, and sent no
 `x-tierq-timeout-ms`. After 9 s it completed under 1% of its reservation, and got no busy reply. The campaign never saw this, because its clients announce their timeouts.
 

@@ -18,6 +18,9 @@ constexpr int kMaxWaitDivisor = 4;
 // A shorter queue may belong to one program that waits for a low limit.
 constexpr std::size_t kMinEarlyRefusalCount = 16;
 
+// Allows for a late cancellation. A request with a longer timeout waits this much more, which must fit its deadline.
+constexpr Duration kMaxTimeoutMargin = std::chrono::milliseconds(250);
+
 constexpr int kMaxSearchCount = 64;
 constexpr int kMaxExactPriceSearchCount = 1024;
 
@@ -101,7 +104,10 @@ TimePoint OperationQueue::select_refusal_time(const Operation& operation, TimePo
 TimePoint OperationQueue::estimate_client_deadline(const Operation& operation, TimePoint now) const {
   const std::optional<Duration> timeout = timeouts_.get_min_timeout();
   if (operation.client_deadline != kNever || !is_overloaded(now) || !timeout) return operation.client_deadline;
-  return timeouts_.exceeds_timeouts(now - operation.request_time) ? kNever : operation.request_time + *timeout;
+  // `exceeds_timeouts` allows a quarter of the timeout, which this scaling caps at `kMaxTimeoutMargin`.
+  const Duration age = now - operation.request_time;
+  const bool has_outlived = timeouts_.exceeds_timeouts(std::max(age, (age - kMaxTimeoutMargin) * 5 / 4));
+  return has_outlived ? kNever : operation.request_time + *timeout;
 }
 
 bool OperationQueue::is_late(const Operation& operation, TimePoint min_expiry, TimePoint now) const {

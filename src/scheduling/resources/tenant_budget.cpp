@@ -15,6 +15,9 @@ constexpr std::uint64_t kFirstGrantDivisor = 8;
 // How long a failed wait reverses the order of its queue.
 constexpr Duration kReversalDuration = 10s;
 
+// After a cancellation, a request with a longer timeout waits this much more, which must fit its deadline.
+constexpr Duration kMaxCancellationMargin = 250ms;
+
 }  // namespace
 
 TenantBudget::Grant& TenantBudget::Grant::operator=(Grant&& other) noexcept {
@@ -120,6 +123,9 @@ Task<Result<TenantBudget::Grant>> TenantBudget::acquire_grant(TenantId tenant, s
     Queue& own_queue = *std::ranges::find(queues_, tenant, &Queue::tenant);
     own_queue.failure_time = runtime_.now();
     own_queue.failed_wait = runtime_.now() - waiter.start_time;
+    // `select_waiter` multiplies `failed_wait` by 5/4.
+    if (runtime_.now() < deadline)
+      own_queue.failed_wait = std::min(own_queue.failed_wait, (own_queue.failed_wait + kMaxCancellationMargin) * 4 / 5);
   };
 
   // Wakes in between, so that a long wait is reported while it lasts.

@@ -155,9 +155,8 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
 
   std::shared_ptr<void> defer_reply() override { return admission_.limit_shares_.defer_reply(tenant); }
 
-  // Sets `is_refused` if the ticket is still queued at `refusal_time`, or when its client is about to cancel it.
+  // Sets `is_refused` if the ticket is still queued at `refusal_time`.
   Task<> wait_for_release(TimePoint refusal_time) {
-    refusal_time = std::min(refusal_time, link_.get_client().select_refusal_time(*this, now()));
     while (state == State::kQueued && !is_refused)
       is_refused = !co_await signal.wait_until(refusal_time) && state == State::kQueued;
   }

@@ -1,5 +1,6 @@
 #include <absl/strings/match.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <functional>
 
@@ -161,6 +162,26 @@ class S3ClientTest : public testing::Test {
     const TimePoint start_time = runtime_.now();
     Reply reply = co_await send_call(std::move(tenant), std::move(call));
     outcomes_.emplace_back(std::move(reply), runtime_.now() - start_time);
+  }
+
+  // Sends `call` every `interval`, whatever the replies.
+  Task<> spawn_calls(Tenant tenant, Call call, Duration interval) {
+    while (true) {
+      tasks_.spawn(record_call(tenant, call));
+      co_await sleep_for(runtime_, interval);
+    }
+  }
+
+  // Of 10 uploads, while another client of the tenant fills the queue for memory and cancels its uploads at `timeout`.
+  std::int64_t count_failed_uploads_beside_cancellations(Duration timeout) {
+    const Tenant tenant = add_tenant("limited", {.limit = 300});
+    tasks_.spawn(spawn_calls(
+        tenant, {.method = "PUT", .target = "/bucket/cancelled", .body_size = 3 * kMiB, .timeout = timeout}, 30ms));
+    simulator_.run_for(25s);
+    const std::vector<Call> uploads(10, {"PUT", "/bucket/file", 3 * kMiB});
+    const std::vector<Reply> replies = simulator_.run_task(send_calls(tenant, uploads, 5));
+    tasks_.cancel_all();
+    return std::ranges::count_if(replies, [](const Reply& reply) { return reply.status != 200; });
   }
 
   // Sends `make_call(number)` at twice the limit of `policy` for `duration`, whatever the replies. In each 10 s but the
@@ -413,6 +434,49 @@ TEST_F(S3ClientTest, AnInterruptedUploadDoesNotFailTheNextOne) {
   tasks_.cancel_all();
   for (const Reply& reply : simulator_.run_task(send_calls(tenant, uploads, kPartConcurrency)))
     EXPECT_EQ(reply.status, 200) << reply.text;
+}
+
+// With 8.5 s, a request that is passed over has little time left before its own deadline of 10 s.
+TEST_F(S3ClientTest, CancellationsOfOneClientDoNotFailAnother) {
+  for (const Duration timeout : {1000ms, 8500ms}) {
+    SCOPED_TRACE(to_seconds(timeout));
+    const Tenant tenant = add_tenant(fmt::format("limited-{}", timeout.count()), {.limit = 50});
+    const std::string id = find_between(run_call(tenant, {"POST", "/bucket/file?uploads="}).text, "<UploadId>", "<");
+    tasks_.spawn(spawn_calls(tenant, {.method = "GET", .target = "/bucket/small", .timeout = timeout}, 13ms));
+    simulator_.run_for(timeout * 4);
+
+    const std::vector<Call> reads(40, {"GET", "/bucket/small"});
+    for (const Reply& reply : simulator_.run_task(send_calls(tenant, reads, 10)))
+      EXPECT_EQ(reply.status, 200) << reply.text;
+    std::vector<Call> uploads;
+    for (int number = 1; number <= 20; ++number)
+      uploads.push_back({"PUT", fmt::format("/bucket/file?partNumber={}&uploadId={}", number, id), 4 * kMiB});
+    for (const Reply& reply : simulator_.run_task(send_calls(tenant, uploads, kPartConcurrency)))
+      EXPECT_EQ(reply.status, 200) << reply.text;
+    tasks_.cancel_all();
+  }
+}
+
+TEST_F(S3ClientTest, CancellationsInTheWaitForMemoryDoNotFailAnotherClient) {
+  EXPECT_EQ(count_failed_uploads_beside_cancellations(8s), 0);
+}
+
+using KnownIssueS3Client = S3ClientTest;
+
+TEST_F(KnownIssueS3Client, CancellationsShortlyBeforeTheDeadlineForMemoryDoNotFailAnotherClient) {
+  const std::int64_t failure_count = count_failed_uploads_beside_cancellations(8500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+  EXPECT_LT(failure_count, 5);
+}
+
+TEST_F(KnownIssueS3Client, AnUploadThatWaitsForMemoryIsRefusedBeforeAnUnannouncedTimeout) {
+  const Tenant tenant = add_tenant("limited", {.limit = 300});
+  tasks_.spawn(
+      spawn_calls(tenant, {.method = "PUT", .target = "/bucket/file", .body_size = 3 * kMiB, .timeout = 3s}, 30ms));
+  simulator_.run_for(10s);
+  const double refused_fraction = get_refused_fraction();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(refused_fraction, 0.3), "refused_fraction");
+  tasks_.cancel_all();
 }
 
 TEST_F(S3ClientTest, ChargesNothingForClientsThatHaveGone) {
