@@ -117,12 +117,14 @@ class RateTest(TmpfsTest):
             connection.request("GET", "/bucket/large", headers=client.sign_request("GET", "/bucket/large"))
             response = connection.getresponse()
             require_condition(response.status == 200, f"the GET got {response.status}")
+            response.read(6 * STRIPE_SIZE)
             cluster.run_command("tenant", "class", "remove", "tenant", "unused")
             start_time, times = time.monotonic(), []
-            while time.monotonic() < start_time + 15 and response.read(STRIPE_SIZE):
+            while time.monotonic() < start_time + 15 and response.length > 0:
+                require_condition(response.read(STRIPE_SIZE), "the download was truncated")
                 times.append(time.monotonic())
         return [count * 6 * self.get_shard_price(STRIPE_SIZE) / WINDOW_DURATION
-                for count in count_by_window(times, start_time + 2, start_time + 15)]
+                for count in count_by_window(times, start_time, start_time + 15)]
 
     @expect_failure
     def test_a_class_keeps_its_limit_after_the_removal_of_another(self):
