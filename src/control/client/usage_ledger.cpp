@@ -56,7 +56,9 @@ void UsageLedger::apply_splits(const ClusterMap& map) {
 }
 
 LedgerUpdate::LedgerUpdate(UsageLedger previous, bool has_previous, std::size_t group_count)
-    : group_classes_(group_count, static_cast<std::uint8_t>(previous.frozen.size())) {
+    : previous_totals_(previous.totals),
+      previous_negative_counts_(previous.negative_counts.value_or(TenantBytesList())),
+      group_classes_(group_count, static_cast<std::uint8_t>(previous.frozen.size())) {
   TenantBytesSum counted_bytes;
   counted_bytes.add_list(previous.totals);
   for (FrozenGroups& entry : previous.frozen) {
@@ -73,6 +75,18 @@ void LedgerUpdate::add_sum(std::uint8_t group_class, const TenantBytesList& byte
                            const TenantBytesList& changes) {
   classes_[group_class].counted_bytes.add_list(byte_counts);
   classes_[group_class].changes.add_list(changes);
+}
+
+TenantBytesList LedgerUpdate::compute_negative_counts(const std::vector<FrozenGroups>& frozen) const {
+  TenantBytesSum frozen_sum;
+  for (const FrozenGroups& entry : frozen) frozen_sum.add_list(entry.tenants);
+  TenantBytesList negative_counts;
+  for (const auto& [tenant, frozen_bytes] : frozen_sum.make_list()) {
+    const std::int64_t previous_counted_bytes = find_byte_count(previous_totals_, tenant) - frozen_bytes;
+    const std::int64_t lowest = std::min(previous_counted_bytes, find_byte_count(previous_negative_counts_, tenant));
+    if (lowest < 0 && frozen_bytes > 0) negative_counts.push_back({tenant, std::max(lowest, -frozen_bytes)});
+  }
+  return negative_counts;
 }
 
 // The missing groups of a class held what the whole class held, less what its counted groups held at that time.
@@ -95,6 +109,7 @@ UsageLedger LedgerUpdate::make_ledger() const {
   }
   if (ledger.frozen.size() > kMaxFrozenCount) merge_old_entries(ledger.frozen);
   ledger.totals = totals.make_list();
+  if (!ledger.frozen.empty()) ledger.negative_counts = compute_negative_counts(ledger.frozen);
   return ledger;
 }
 

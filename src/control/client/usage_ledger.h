@@ -4,6 +4,7 @@
 
 #include <compare>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "control/placement/cluster_map.h"
@@ -63,6 +64,11 @@ struct UsageLedger {
   wire::Format4Marker format4_marker;
   std::uint8_t split_count = 0;  // Of the map in which `frozen` names the groups.
 
+  // A collection entry subtracts parts of other groups, so some groups' sum can be negative. This has the lowest
+  // negative sum that the counted groups have had beside frozen ones, as far as `frozen` has bytes to offset it. No
+  // value without frozen groups, or before the upgrade is finalized.
+  std::optional<TenantBytesList> negative_counts;
+
   friend bool operator==(const UsageLedger&, const UsageLedger&) = default;
 };
 
@@ -101,6 +107,10 @@ class LedgerUpdate {
     std::vector<GroupId> missing_groups;
   };
 
+  [[nodiscard]] TenantBytesList compute_negative_counts(const std::vector<FrozenGroups>& frozen) const;
+
+  TenantBytesList previous_totals_;
+  TenantBytesList previous_negative_counts_;
   std::vector<std::uint8_t> group_classes_;
   std::vector<GroupClass> classes_;
 };

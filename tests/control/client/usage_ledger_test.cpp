@@ -55,6 +55,25 @@ TEST_F(UsageLedgerTest, StaysExactAndBoundedWhileGroupsFailAndReturnBesideWrites
   }
 }
 
+TEST_F(UsageLedgerTest, KeepsANegativeCountUntilTheGroupsThatOffsetItReturn) {
+  add_bytes(0, 100);
+  add_bytes(1, 5);
+  add_bytes(2, -100);
+  measure_total();
+  is_down_[0] = is_down_[1] = true;
+  for (int round = 0; round < 3; ++round) {
+    add_bytes(2, 60);
+    measure_total();
+    EXPECT_EQ(ledger_.negative_counts, (TenantBytesList{{kTenant, -100}}));
+  }
+  is_down_[0] = false;
+  measure_total();
+  EXPECT_EQ(ledger_.negative_counts, (TenantBytesList{{kTenant, -5}}));
+  is_down_[1] = false;
+  measure_total();
+  EXPECT_EQ(ledger_.negative_counts, std::nullopt);
+}
+
 TEST_F(UsageLedgerTest, CountsUnmeasuredWritesOnceTheirGroupReturnsAlthoughAnotherStaysDown) {
   add_bytes(0, 100);
   measure_total();

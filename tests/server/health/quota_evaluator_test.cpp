@@ -78,6 +78,37 @@ TEST_F(QuotaEvaluatorTest, BesideFrozenGroupsAWriteNeedsRoomInTheTotalAndInTheSh
   EXPECT_EQ(add_ledger(10 * kQuota, {}, make_frozen(1)), kUnavailable);
 }
 
+// Two sides of two groups each. One holds replaced parts of twice the quota, and the other their collection entries.
+class EscrowGarbageTest : public testing::Test {
+ protected:
+  static constexpr std::int64_t kLiveBytes = 20;
+
+  // Measures the groups of `side`, which then takes bytes until it is refused. Returns their number.
+  static std::int64_t fill_side(GroupId side) {
+    const std::int64_t side_bytes = side == 0 ? kLiveBytes + (2 * kQuota) : -2 * kQuota;
+    UsageLedger ledger{{{kTenant, kLiveBytes}}};
+    for (std::int64_t added_bytes = 0;; ++added_bytes) {
+      LedgerUpdate update(ledger, /*has_previous=*/true, kGroupCount);
+      for (GroupId group = 0; group < kGroupCount; ++group) {
+        if (group % 2 != side) update.add_missing_group(group);
+      }
+      update.add_sum(update.get_group_class(side), {{kTenant, side_bytes + added_bytes}},
+                     {{kTenant, added_bytes == 0 ? 0 : 1}});
+      ledger = update.make_ledger();
+      if (!QuotaEvaluator().check_quota(kTenant, kQuota, {ledger, TimePoint()}, kGroupCount, TimePoint()).ok())
+        return added_bytes;
+    }
+  }
+};
+
+TEST_F(EscrowGarbageTest, PartsThatAFrozenEntrySubtractsTakeNothingFromTheShare) {
+  EXPECT_EQ(kLiveBytes + fill_side(0), kQuota / 2);
+}
+
+TEST_F(EscrowGarbageTest, BothSidesTogetherReachExactlyTheQuota) {
+  EXPECT_EQ(kLiveBytes + fill_side(0) + fill_side(1), kQuota);
+}
+
 TEST_F(QuotaEvaluatorTest, ABriefFreezeChangesNoAnswer) {
   for (const auto& [byte_count, expected_code] : {std::pair(kQuota - 1, kOk), std::pair(kQuota, kOutOfRange)}) {
     add_ledger(byte_count);

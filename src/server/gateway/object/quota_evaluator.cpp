@@ -25,6 +25,11 @@ Status check_escrow(TenantId tenant, std::uint64_t quota, const UsageLedger& led
     counted_bytes -= find_byte_count(frozen.tenants, tenant);
     counted_group_count -= std::ssize(frozen.groups);
   }
+  // A negative sum belongs to the side that has the parts: that side subtracts it, and the other adds it back.
+  if (ledger.negative_counts) {
+    const std::int64_t frozen_bytes = total_bytes - counted_bytes;
+    counted_bytes += std::min<std::int64_t>(frozen_bytes, 0) - find_byte_count(*ledger.negative_counts, tenant);
+  }
   if (std::cmp_less(total_bytes, quota) &&
       absl::int128(counted_bytes) * group_count < absl::int128(quota) * counted_group_count)
     return absl::OkStatus();

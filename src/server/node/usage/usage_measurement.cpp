@@ -201,6 +201,7 @@ class Measurement {
     if (Status status = co_await run_calls(calls, add_sum); !status.ok()) co_return status;
     UsageLedger ledger = update.make_ledger();
     ledger.split_count = split_count_;
+    if (!maps_.get_map().is_upgrade_finalized()) ledger.negative_counts.reset();
     if (ledger != ledger_ || version_ == LedgerVersion{}) {
       version_ = {version_.sequence + (ledger.frozen == ledger_.frozen ? 1 : kSequenceJump),
                   compute_crc32c(wire::encode(ledger))};
