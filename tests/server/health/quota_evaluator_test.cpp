@@ -1,6 +1,5 @@
 #include "server/gateway/object/quota_evaluator.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "storage/store/dirty_flag.h"
@@ -80,7 +79,7 @@ TEST_F(QuotaEvaluatorTest, BesideFrozenGroupsAWriteNeedsRoomInTheTotalAndInTheSh
 }
 
 // Two sides of two groups each. One holds replaced parts of twice the quota, and the other their collection entries.
-class KnownIssueEscrowGarbage : public testing::Test {
+class EscrowGarbageTest : public testing::Test {
  protected:
   static constexpr std::int64_t kLiveBytes = 20;
 
@@ -102,9 +101,12 @@ class KnownIssueEscrowGarbage : public testing::Test {
   }
 };
 
-TEST_F(KnownIssueEscrowGarbage, PartsThatAFrozenEntrySubtractsTakeNothingFromTheShare) {
-  const std::int64_t total_bytes = kLiveBytes + fill_side(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(total_bytes, kQuota / 2), "Which is: 20");
+TEST_F(EscrowGarbageTest, PartsThatAFrozenEntrySubtractsTakeNothingFromTheShare) {
+  EXPECT_EQ(kLiveBytes + fill_side(0), kQuota / 2);
+}
+
+TEST_F(EscrowGarbageTest, BothSidesTogetherReachExactlyTheQuota) {
+  EXPECT_EQ(kLiveBytes + fill_side(0) + fill_side(1), kQuota);
 }
 
 TEST_F(QuotaEvaluatorTest, ABriefFreezeChangesNoAnswer) {
