@@ -1,7 +1,5 @@
 #pragma once
 
-#include <cstddef>
-
 #include "tierq/qos/client_timeout_estimator.h"
 #include "tierq/qos/client_window.h"
 
@@ -35,9 +33,6 @@ class OperationQueue {
   // Reports that `operation` ends while it is queued: its client has cancelled it, or else it has expired.
   void record_failure(const Operation& operation, bool is_cancelled, TimePoint now);
 
-  // When to refuse the first operation of a request, if that is before its expiry. Otherwise `kNever`.
-  TimePoint select_refusal_time(const Operation& operation, TimePoint now);
-
  private:
   // First operations of requests.
   struct ArrivalList {
@@ -59,7 +54,6 @@ class OperationQueue {
   LinkedList<Operation> continuations_;
   ArrivalList transfer_starts_;
   ArrivalList others_;
-  std::size_t count_ = 0;
   Cost overtaking_debt_{};     // What transfers get before another operation overtakes them.
   Cost exact_price_credit_{};  // What operations with an exact price get before the next one with an estimate.
   TimePoint overload_end_ = TimePoint::min();

@@ -49,9 +49,6 @@ class SequencerClient {
   // shed and fits again. A reserved one counts from the release, so that later rounds of I/O do not each wait for it.
   Feedback make_feedback(Operation& operation, TimePoint now);
 
-  // When to refuse a queued operation so that its client gets the reply, if that precedes its expiry, or `kNever`.
-  TimePoint select_refusal_time(const Operation& operation, TimePoint now);
-
   // `kUnused` is a failure before any I/O. `kCancelled` is one in the queue, because the client has gone.
   enum class Outcome : std::uint8_t { kCompleted, kFailed, kUnused, kCancelled };
   void finish_operation(Operation& operation, Outcome outcome, TimePoint now);

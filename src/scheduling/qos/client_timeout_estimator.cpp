@@ -8,13 +8,8 @@
 namespace tierq::qos {
 namespace {
 
-// A program that is interrupted cancels all its requests at once, and one that hedges cancels them early. Neither
-// causes refusals.
-constexpr Duration kMinCancellationSpan = std::chrono::seconds(1);
-constexpr Duration kMinRefusalAge = std::chrono::milliseconds(750);
-
-// One in this many requests is not refused early.
-constexpr unsigned kProbeInterval = 16;
+// Allows for a late cancellation. A request with a longer timeout waits this much more, which must fit its deadline.
+constexpr Duration kMaxTimeoutMargin = std::chrono::milliseconds(250);
 
 // The read timeout of the AWS clients. An older request is a long transfer that was interrupted.
 constexpr Duration kMaxTimeout = std::chrono::seconds(60);
@@ -29,14 +24,10 @@ void ClientTimeoutEstimator::record_cancellation(Duration age, TimePoint now) {
   }
   min_timeout_ = std::min(min_timeout_.value_or(age), age);
   max_timeout_ = std::max(max_timeout_, age);
-  if (now - period_start_ >= kMinCancellationSpan) refusal_end_ = now + kPromiseWindow;
 }
 
-void ClientTimeoutEstimator::record_longer_wait(TimePoint now) { refusal_end_ = now; }
-
-std::optional<Duration> ClientTimeoutEstimator::select_refusal_age(TimePoint now) {
-  if (now >= refusal_end_ || ++arrival_count_ % kProbeInterval == 0) return std::nullopt;
-  return std::max(max_timeout_ * 3 / 4, kMinRefusalAge);
+bool ClientTimeoutEstimator::exceeds_timeouts(Duration age) const {
+  return age > max_timeout_ + std::min(max_timeout_ / 4, kMaxTimeoutMargin);
 }
 
 }  // namespace tierq::qos

@@ -15,12 +15,6 @@ constexpr int kTransferShare = 4;
 // An overloaded queue starts a request in this first part of its timeout.
 constexpr int kMaxWaitDivisor = 4;
 
-// A shorter queue may belong to one program that waits for a low limit.
-constexpr std::size_t kMinEarlyRefusalCount = 16;
-
-// Allows for a late cancellation. A request with a longer timeout waits this much more, which must fit its deadline.
-constexpr Duration kMaxTimeoutMargin = std::chrono::milliseconds(250);
-
 constexpr int kMaxSearchCount = 64;
 constexpr int kMaxExactPriceSearchCount = 1024;
 
@@ -44,7 +38,6 @@ void OperationQueue::insert_operation(Operation& operation, Rate limit, TimePoin
     requeue_operation(operation);
     return;
   }
-  ++count_;
   if (is_begun(operation)) {
     continuations_.push_back(operation);
     return;
@@ -58,7 +51,6 @@ void OperationQueue::insert_operation(Operation& operation, Rate limit, TimePoin
 }
 
 void OperationQueue::requeue_operation(Operation& operation) {
-  ++count_;
   if (!operation.is_continuation) {
     others_.last_late = nullptr;
     others_.operations.insert_after(nullptr, operation);
@@ -73,7 +65,6 @@ void OperationQueue::requeue_operation(Operation& operation) {
 }
 
 void OperationQueue::erase_operation(Operation& operation) {
-  --count_;
   if (is_begun(operation)) {
     continuations_.erase(operation);
     return;
@@ -94,20 +85,11 @@ void OperationQueue::record_failure(const Operation& operation, bool is_cancelle
   if (is_cancelled) timeouts_.record_cancellation(now - operation.request_time, now);
 }
 
-TimePoint OperationQueue::select_refusal_time(const Operation& operation, TimePoint now) {
-  if (is_begun(operation) || operation.client_deadline != kNever || count_ < kMinEarlyRefusalCount) return kNever;
-  const std::optional<Duration> age = timeouts_.select_refusal_age(now);
-  return !age || timeouts_.exceeds_timeouts(now - operation.request_time) ? kNever : operation.request_time + *age;
-}
-
 // `kNever` if it is unknown, or if the request has outlived the estimate.
 TimePoint OperationQueue::estimate_client_deadline(const Operation& operation, TimePoint now) const {
   const std::optional<Duration> timeout = timeouts_.get_min_timeout();
   if (operation.client_deadline != kNever || !is_overloaded(now) || !timeout) return operation.client_deadline;
-  // `exceeds_timeouts` allows a quarter of the timeout, which this scaling caps at `kMaxTimeoutMargin`.
-  const Duration age = now - operation.request_time;
-  const bool has_outlived = timeouts_.exceeds_timeouts(std::max(age, (age - kMaxTimeoutMargin) * 5 / 4));
-  return has_outlived ? kNever : operation.request_time + *timeout;
+  return timeouts_.exceeds_timeouts(now - operation.request_time) ? kNever : operation.request_time + *timeout;
 }
 
 bool OperationQueue::is_late(const Operation& operation, TimePoint min_expiry, TimePoint now) const {
@@ -121,11 +103,7 @@ bool OperationQueue::is_late(const Operation& operation, TimePoint min_expiry, T
 Operation& OperationQueue::select_arrival(ArrivalList& list, bool is_limited, TimePoint min_expiry, TimePoint now) {
   const auto has_time = [&](const Operation* operation) { return !is_late(*operation, min_expiry, now); };
   Operation* operation = list.operations.get_first();
-  if (has_time(operation)) {
-    if (operation->client_deadline == kNever && timeouts_.exceeds_timeouts(now - operation->request_time))
-      timeouts_.record_longer_wait(now);
-    return *operation;
-  }
+  if (has_time(operation)) return *operation;
   // The time that is required varies, so the search goes in both directions.
   if (list.last_late != nullptr) operation = list.last_late;
   while (has_time(operation)) operation = operation->previous;

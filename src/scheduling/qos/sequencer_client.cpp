@@ -214,10 +214,6 @@ Operation& SequencerClient::select_operation(Flow& flow, ClassIndex index, bool 
                                                 now);
 }
 
-TimePoint SequencerClient::select_refusal_time(const Operation& operation, TimePoint now) {
-  return flows_.at(operation.tenant).get_queue(operation.traffic_class).select_refusal_time(operation, now);
-}
-
 void SequencerClient::remove_queued(Flow& flow, Operation& operation) {
   if (flow.classes) count_class_operation(flow, operation, -1);
   flow.get_queue(operation.traffic_class).erase_operation(operation);
