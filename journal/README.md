@@ -680,6 +680,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [2003](2003-stored-proposals-were-committed-late.md) A stored proposal was committed by a much later request
 - [2004](2004-campaigns-after-the-interrupted-writes.md) Campaigns after the fixes of interrupted writes
 - [2005](2005-an-unanswered-abort-discarded-a-later-part.md) An unanswered abort discarded a later part
+- [2006](2006-the-escrow-counted-replaced-parts.md) The escrow counted replaced parts
 - [2020](2020-writers-choose-disks.md) A full or failed disk excluded its whole node
 - [2021](2021-domains-that-the-status-did-not-name.md) The loss of a rack or zone that the status did not name
 - [2022](2022-replaced-disks-under-a-write.md) A PUT was acknowledged although its disks had been replaced
@@ -730,6 +731,8 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [2143](2143-retries-kept-a-link-saturated.md) Retries kept a link saturated
 - [2144](2144-status-calls-stopped-the-leader.md) Status calls stopped the leader
 - [2145](2145-the-status-blamed-healthy-nodes.md) The status blamed the healthy nodes
+- [2146](2146-distant-nodes-counted-as-late.md) Distant nodes counted as late, and four margins that moved
 - [2160](2160-unannounced-client-timeouts.md) A client timeout took a throttled tenant to zero
 - [2161](2161-transfers-above-the-limit.md) Transfers collapsed above the limit
+- [2162](2162-cancellations-refused-other-clients.md) One client's cancellations made the gateway refuse another
 - [2200](2200-open-bugs-after-the-checks-of-0.7.0.md) Open bugs from the independent checks of 0.7.0
