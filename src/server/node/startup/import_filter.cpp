@@ -95,7 +95,8 @@ bool has_abandoned_keys(const ClusterMap& map, Storage& volume, RecordStore& rec
 
 bool is_abandoned_key(const ClusterMap& map, const KeyedRecord& entry, const Lookup& lookup) {
   const Epoch abandonment_epoch = map.groups[KeyLocation(entry.key, map.groups.size()).get_group()].abandonment_epoch;
-  return lookup.record.version == Version{} && entry.record.exists && entry.record.version.epoch < abandonment_epoch &&
+  // A tombstone keeps out the key of a volume that is imported later.
+  return lookup.record.version == Version{} && entry.record.version.epoch < abandonment_epoch &&
          map.tombstone_epoch <= abandonment_epoch &&
          get_import_stage(entry.key, entry.record) <= ImportStage::kIndependent;
 }

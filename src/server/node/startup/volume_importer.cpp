@@ -256,7 +256,8 @@ class VolumeImporter {
         co_return absl::UnavailableError("the nodes have a newer map than the controllers");
       co_await sleep_for(runtime_, kMapPollInterval);
     }
-    if (!is_missing && !(has_lost_keys && is_abandoned_key(get_map(), entry, *lookup))) {
+    const bool is_lost = is_missing || (has_lost_keys && is_abandoned_key(get_map(), entry, *lookup));
+    if (!is_lost) {
       if (lookup->record.exists) co_return absl::OkStatus();
       // The key was deleted, or is too old to tell. That is final unless an object needs it.
       const Result<bool> is_referenced = co_await references_.check_referenced(entry, get_deadline());
@@ -269,7 +270,7 @@ class VolumeImporter {
     }
     // An interrupted write may lack its shards. A tail stripe has no confirmation, and replaces nothing.
     if (!entry.record.is_confirmed && !is_tail_stripe_key(entry.key)) {
-      if (is_missing && is_interrupted_write(entry.record, membership_interval, *lookup)) co_return absl::OkStatus();
+      if (is_lost && is_interrupted_write(entry.record, membership_interval, *lookup)) co_return absl::OkStatus();
       if (!options_.is_latest) {
         ++result_.unconfirmed_record_count;
         co_return absl::OkStatus();

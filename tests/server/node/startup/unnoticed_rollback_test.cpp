@@ -225,13 +225,13 @@ class AbandonedKeyTest : public UnnoticedRollbackTest {
     while (fetch_map().tombstone_epoch <= epoch) run_for(5s);
   }
 
-  void lose_other_volumes() {
+  void lose_other_volumes(Duration abandonment_delay = 10s) {
     kill_node(holder_);
     restart_writer();
     for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
       if (node != holder_) restart_node(node, RestartDisk::kEmpty);
     }
-    run_for(10s);
+    run_for(abandonment_delay);
     expect_ok(run_task(cluster_->get_admin().change_node(holder_, NodeAction::kDeclareLost)));
     abandon_lost_groups();
     ASSERT_EQ(read_value(), kDeleted);
@@ -271,6 +271,29 @@ TEST_F(AbandonedKeyTest, IsNotImportedFromAVolumeThatMissedItsDeletion) {
   run_for(5min);
   lose_other_volumes();
   EXPECT_EQ(read_after_import(volume), kDeleted);
+}
+
+TEST_F(AbandonedKeyTest, StaysDeletedIfAVolumeWithItsTombstoneIsImportedFirst) {
+  start_and_wait_for_sweep();
+  const SimDisk volume_without_tombstone = cluster_->get_node_disk(holder_);
+  delete_value();
+  const Epoch deletion_epoch = fetch_map().epoch;
+  lose_other_volumes(config_.controller.write_timeout + 20s);
+  while (fetch_map().tombstone_epoch <= deletion_epoch) run_for(1s);
+  EXPECT_EQ(read_after_import(cluster_->get_node_disk(holder_)), kDeleted);
+  EXPECT_EQ(read_after_import(volume_without_tombstone), kDeleted);
+}
+
+TEST_F(AbandonedKeyTest, IsNotReplacedByAnInterruptedWriteThatIsImportedFirst) {
+  start_and_wait_for_sweep();
+  const SimDisk volume_without_write = cluster_->get_node_disk(holder_);
+  write_value("interrupted");
+  const Epoch write_epoch = fetch_map().epoch;
+  lose_other_volumes(config_.controller.write_timeout + 20s);
+  clear_current_confirmations();
+  while (fetch_map().tombstone_epoch <= write_epoch) run_for(1s);
+  EXPECT_EQ(read_after_import(cluster_->get_node_disk(holder_)), kDeleted);
+  EXPECT_EQ(read_after_import(volume_without_write), "old");
 }
 
 TEST_F(UnnoticedRollbackTest, SixSnapshotsNeverStopWaitingForThreeSilentHolders) {
