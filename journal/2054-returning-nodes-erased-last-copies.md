@@ -1,6 +1,6 @@
 # Returning nodes erased the last copies of records (L1)
 
-**Found by** the reading behind [1815](1815-unnoticed-rollbacks.md), which left it as a known issue. The review of 0.7.0 proposed that a node keeps whatever may be the last copy.
+**Found by** the reading behind [1815](1815-the-cases-of-an-unnoticed-rollback.md), which left it as a known issue. The review of 0.7.0 proposed that a node keeps whatever may be the last copy.
 
 ## Cause
 A former member handed over only confirmed, recent records of a group that could not have been abandoned. It erased all others without asking the group, and their shards too.

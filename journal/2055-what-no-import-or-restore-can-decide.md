@@ -22,7 +22,7 @@ In A, a read through that gateway must never return a value from before a write 
 Only an act of the operator can tell the runs apart, and stopping the gateways is one. tierq chooses A, in which no acknowledged write is lost.
 
 ## J11: stale reads after a rollback without evidence
-[failures.md](../docs/developers/failures.md#a-rollback-without-evidence) has the proof. The cases with evidence are L2, which stays open with `KnownIssueRollbackEvidence`, and whose options are in [1815](1815-unnoticed-rollbacks.md).
+[failures.md](../docs/developers/failures.md#a-rollback-without-evidence) has the proof. The cases with evidence are L2, which stays open with `KnownIssueRollbackEvidence`, and whose options are in [1815](1815-the-cases-of-an-unnoticed-rollback.md).
 
 ## J2: two sides serve as separate clusters
 Five members are started from copies, and a partition separates them and two further members from the seven that include the originals. Each side gets the same messages as in a run within the fault model:
