@@ -14,7 +14,7 @@ A tombstone is that information, and `write_timeout` is its retention. A longer 
 Writing the proof showed a loss that it does not cover: right after an abandonment, no tombstone is purged yet, but the import took every old key for deleted. [2057](2057-old-keys-of-an-abandoned-group.md) fixes that.
 
 Step 3 does not apply to an abandoned group, which knows of its loss. It could keep all its later tombstones until the operator says that no volume will turn up. That needs a purge epoch for each group and a new command, and was not built.
-Importing with `--latest` before the abandonment restores keys of any age, at any time.
+Importing with `--latest` before the abandonment restores keys of any age, unless the slot was assigned twice since ([2053](2053-a-former-member-counted-as-a-survivor.md)).
 
 ## J9: a gateway repeats its last writes after a restore
 In run A, all volumes and etcd are rolled back by accident while a gateway runs. In run B, an operator does the same on purpose. Every process gets the same messages in both.
@@ -42,3 +42,14 @@ Neither is impossible, and both stay open as `KnownIssueImport`.
 |---|---|
 | A deleted, empty bucket or an aborted upload stays after the import. | The gateway's own procedure, which checks that the bucket is empty and that no completion is decided. A plain tombstone hid later objects ([1610](1610-late-holders-and-late-imports.md)). |
 | A snapshot that the operator declares to be the latest state serves old values. | The write count of a replaced volume, kept until its slots are complete. A snapshot from after the last reported count has no evidence. [2053](2053-a-former-member-counted-as-a-survivor.md) refuses one from an earlier membership. |
+
+## What the independent check of these proofs found
+Only J2 is closed by its proof. The other four stay open, at least in part.
+
+| Case | Verdict |
+|---|---|
+| J2 | The proof holds, given that writes must go on without controllers. |
+| J5 | It holds only for a rollback without evidence. A cluster that knows of its loss could keep its tombstones until the operator releases them. An import could also count the keys that it skips. |
+| J6 | It holds only if the original has not run since the copy. The listed bug is wider. |
+| J9 | **It does not hold.** No promise requires run B's old value. A gateway that finds its writes missing everywhere could answer 503 for those keys until the operator chooses to repeat or discard them. |
+| J11 | It holds for at most two silent members. With three or four, it rests on the choice to read from five. |

@@ -25,10 +25,10 @@ SimClusterConfig derive_settings(SimClusterConfig config) {
 
 // The operator who declares a wiped disk declares all its volumes.
 void declare_wiped_volumes(SimDisk& disk, std::size_t disk_count) {
-  for (std::uint8_t index = 0; index < disk_count; ++index) {
+  for (std::size_t index = 0; index < disk_count; ++index) {
     if (!disk.get_directory(index).files.empty()) return;
   }
-  for (std::uint8_t index = 0; index < disk_count; ++index) disk.get_directory(index).files[kEmptyDiskMarkerName];
+  for (std::size_t index = 0; index < disk_count; ++index) disk.get_directory(index).files[kEmptyDiskMarkerName];
 }
 
 bool is_healthy(const SimProcess& process) {
