@@ -1,6 +1,6 @@
 # Transfers collapsed above the limit
 
-**Found by** the independent check of the scheduler's promises on a client's record (record-2 to record-5).
+**Found by** the independent check of the scheduler's promises on a client's record (record-2, record-3, record-4 and record-5).
 
 **Symptom.** At twice its limit, a tenant completed no parts, PUTs of 3 MiB or ranges of 6 MiB, with a deadline of 5 s. Parts also fell to zero with the AWS clients' 60 s.
 The simulator showed the same for whole GETs and for the native protocol. The checker of `reservation` missed much of it, because it counts the stripes of requests that then fail.
