@@ -109,6 +109,9 @@ Status check_config_file(const std::string& kind, const std::filesystem::path& p
 
 Result<std::unique_ptr<Storage>> open_node_storage(RealRuntime& runtime, const std::filesystem::path& directory,
                                                    StorageLayout layout) {
+  // `RecordCache` keeps the records that are written.
+  layout.rows = {.read_spaces = {static_cast<char>(KeySpace::kShardCatalog), static_cast<char>(KeySpace::kRecord)},
+                 .written_spaces = {static_cast<char>(KeySpace::kShardCatalog)}};
   return open_rocks_storage(runtime, directory,
                             {static_cast<char>(KeySpace::kRecord), static_cast<char>(KeySpace::kKeyIndex),
                              static_cast<char>(KeySpace::kTombstoneQueue), static_cast<char>(KeySpace::kDirtyKeyQueue),

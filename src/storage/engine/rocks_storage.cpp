@@ -89,9 +89,13 @@ class AutoRecoveryDisabler final : public rocksdb::EventListener {
 // About the records of one page of a merge, so that a hard disk seeks once for each table.
 constexpr std::size_t kPrefetchReadSize = 64 * kKiB;
 
+// A row costs a fiftieth of a block, and the page cache has the blocks too.
+std::uint64_t get_block_cache_size(const StorageLayout& layout) {
+  return layout.rows.read_spaces.empty() ? layout.cache_size : layout.cache_size / 4;
+}
+
 // Sized for 1,000 nodes on one machine. journal/031-rocksdb.md has the measurements.
-rocksdb::Options make_options(std::uint64_t cache_size) {
-  const auto block_cache = std::make_shared<BlockCache>(cache_size);
+rocksdb::Options make_options(const std::shared_ptr<BlockCache>& block_cache) {
   rocksdb::BlockBasedTableOptions table;
   table.block_cache = block_cache->get_cache();
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
@@ -170,7 +174,7 @@ class RocksStorage final : public Storage, private EventSource {
                std::unique_ptr<CommitGapFilter> gap_filter, LogCreationGuard log_guard,
                std::shared_ptr<CompactionSpaceGuard> space_guard, std::unique_ptr<rocksdb::DB> database,
                rocksdb::ColumnFamilyHandle* extent_family, std::string point_erased_spaces, ReserveFile reserve,
-               std::vector<VolumeLocation> volume_locations)
+               std::shared_ptr<BlockCache> block_cache, StorageLayout layout)
       : EventSource(runtime.get_event_loop()),
         logger_(runtime.get_logger()),
         directory_(std::move(directory)),
@@ -181,10 +185,15 @@ class RocksStorage final : public Storage, private EventSource {
         space_guard_(std::move(space_guard)),
         database_(std::move(database)),
         large_values_(*database_, extent_family, runtime.get_timers()),
-        volume_locations_(std::move(volume_locations)),
+        block_cache_(std::move(block_cache)),
+        rows_(layout.rows, layout.cache_size - (layout.cache_size / 4)),
+        volume_locations_(std::move(layout.volumes)),
         volume_workers_(runtime.get_event_loop(), kMaxVolumeCount * kMaxVolumeThreadCount, kReaderIdleTimeout),
         readers_(runtime.get_event_loop(), kMaxReaderThreadCount, kReaderIdleTimeout),
-        writer_(runtime.get_event_loop()) {}
+        writer_(runtime.get_event_loop()) {
+    block_cache_->measure_tables(*database_);
+    grow_row_cache();
+  }
 
   rocksdb::Status open_for_reading() {
     write_status_ = absl::FailedPreconditionError("the store is open for reading only");
@@ -202,23 +211,38 @@ class RocksStorage final : public Storage, private EventSource {
     return status;
   }
 
-  Result<std::optional<Bytes>> get(std::string_view key) override { return read_value(read_options_, key); }
+  Result<std::optional<Bytes>> get(std::string_view key) override {
+    if (const std::optional<RowCache::Row> row = rows_.find_row(key)) return std::optional<Bytes>(row->value);
+    Result<std::optional<Bytes>> value = read_value(read_options_, key);
+    if (value.ok()) rows_.fill_row(key, {*value});
+    return value;
+  }
 
+  // A reader thread's result fills no row, because a write may have replaced it by the time it arrives.
   void read(std::string_view key, bool allows_file_range, ReadCallback on_read) override {
+    if (const std::optional<RowCache::Row> row = rows_.find_row(key)) {
+      on_read(to_stored_value(std::optional<Bytes>(row->value)));
+      return;
+    }
     if (std::optional<StoredValue> value = large_values_.find_cached_value(key, allows_file_range)) {
+      if (value->bulk.get_size() == 0) rows_.fill_row(key, {value->bytes});
       on_read(std::move(value));
       return;
     }
     const auto result = std::make_shared<Result<std::optional<Bytes>>>();
     readers_.submit_job(
-        [this, result, key = Bytes(key)] { *result = get(key); },
+        [this, result, key = Bytes(key)] { *result = read_value(read_options_, key); },
         [result, on_read = std::move(on_read)]() mutable { on_read(to_stored_value(std::move(*result))); });
   }
 
   bool is_cached(std::string_view key) override {
+    if (rows_.find_row(key)) return true;
     const NonblockingReadScope scope;
     rocksdb::PinnableSlice value;
     const rocksdb::Status status = database_->Get(read_options_, database_->DefaultColumnFamily(), key, &value);
+    if (status.IsNotFound()) rows_.fill_row(key, {});
+    if (status.ok() && !large_values_.may_be_placeholder(key, value.ToStringView()))
+      rows_.fill_row(key, {value.ToStringView()});
     return status.ok() || status.IsNotFound();
   }
 
@@ -301,6 +325,9 @@ class RocksStorage final : public Storage, private EventSource {
     bool checks_files = false;
   };
 
+  // A small store would fill a fixed capacity with the rows of erased keys, and so seem to leak.
+  void grow_row_cache() { rows_.reserve_capacity(block_cache_->get_table_bytes()); }
+
   bool is_range_cached(const ScanRange& range) {
     const NonblockingReadScope scope;
     return iterate_range(range, /*readahead_size=*/0);
@@ -338,6 +365,7 @@ class RocksStorage final : public Storage, private EventSource {
     std::size_t size = 0;
     while (!waiting_.empty() && size < kMaxGroupSize) {
       for (const auto& mutation : waiting_.front().batch.mutations) size += mutation.key.size() + mutation.value.size();
+      rows_.start_batch(waiting_.front().batch);
       group_.push_back(std::move(waiting_.front()));
       waiting_.pop_front();
     }
@@ -389,7 +417,12 @@ class RocksStorage final : public Storage, private EventSource {
       logger_.warn("cannot free the space of an erased value: {}",
                    directory_->restore_name(release_status_.ToString()));
     }
-    for (const PendingWrite& pending : group_) large_values_.forget_entries(pending.batch);
+    for (const PendingWrite& pending : group_) {
+      large_values_.forget_entries(pending.batch);
+      if (status.ok()) rows_.finish_batch(pending.batch);
+    }
+    rows_.finish_group();
+    grow_row_cache();
     if (status.ok() && waiting_.empty() && large_values_.has_unreleased_space()) waiting_.emplace_back();
     request_flush();
     EventLoop& loop = get_loop();
@@ -413,6 +446,8 @@ class RocksStorage final : public Storage, private EventSource {
   std::shared_ptr<CompactionSpaceGuard> space_guard_;
   std::unique_ptr<rocksdb::DB> database_;
   LargeValues large_values_;
+  std::shared_ptr<BlockCache> block_cache_;
+  RowCache rows_;  // For the event loop.
   rocksdb::ReadOptions read_options_;
   std::deque<PendingWrite> waiting_;  // Bounded by the callers, which hold a request until its callback runs.
   bool failure_logged_ = false;
@@ -453,7 +488,8 @@ Result<std::unique_ptr<Storage>> open_rocks_storage(RealRuntime& runtime, const 
   const std::string& path = pinned->get_pinned_path();
   ReserveFile reserve(*pinned, layout.reserve_size);
   if (!layout.is_read_only) reserve.free_if_resized();
-  rocksdb::Options options = make_options(layout.cache_size);
+  const auto block_cache = std::make_shared<BlockCache>(get_block_cache_size(layout));
+  rocksdb::Options options = make_options(block_cache);
   options.table_properties_collector_factories.push_back(make_deletion_run_detector(point_erased_spaces));
   options.info_log = std::make_shared<ErrorLogger>(runtime.get_logger().name(), *pinned);
   const auto space_guard = std::make_shared<CompactionSpaceGuard>(
@@ -480,7 +516,7 @@ Result<std::unique_ptr<Storage>> open_rocks_storage(RealRuntime& runtime, const 
   delete families[0];  // The database has its own handle of the default family.
   auto storage = std::make_unique<RocksStorage>(runtime, pinned, std::move(gap_filter), std::move(log_guard),
                                                 space_guard, std::unique_ptr<rocksdb::DB>(database), families[1],
-                                                std::move(point_erased_spaces), reserve, std::move(layout.volumes));
+                                                std::move(point_erased_spaces), reserve, block_cache, layout);
   status = layout.is_read_only ? storage->open_for_reading() : storage->recover_state(inspection->is_new);
   if (!status.ok()) return make_error(status.ToString(), is_out_of_space(status));
   return storage;

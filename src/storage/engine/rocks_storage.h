@@ -6,6 +6,7 @@
 #include "runtime/real/real_runtime.h"
 #include "runtime/storage.h"
 #include "storage/engine/file_volume.h"
+#include "storage/engine/row_cache.h"
 
 namespace rocksdb {
 class Env;
@@ -17,11 +18,14 @@ struct StorageLayout {
   // By disk index. The volume of a disk without an entry is a subdirectory of the index's.
   std::vector<VolumeLocation> volumes;
 
-  std::uint64_t cache_size = 8 * kMiB;  // For the index's blocks.
+  std::uint64_t cache_size = 8 * kMiB;  // For the index's blocks and rows.
   std::uint64_t reserve_size = 0;       // See `ReserveFile`.
 
   // Opening changes no file, and reports no damage. Every write fails.
   bool is_read_only = false;
+
+  // Only the event loop may `get` a key of these spaces.
+  RowCache::Config rows;
 };
 
 // Opens or creates a RocksDB database in `directory`. Writes are committed in groups on a thread of their own, each

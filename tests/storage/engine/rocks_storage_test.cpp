@@ -8,6 +8,7 @@
 #include <atomic>
 #include <fstream>
 #include <map>
+#include <thread>
 
 #include "storage/engine/blob_files.h"
 #include "storage/engine/nonblocking_reads.h"
@@ -79,7 +80,7 @@ class RocksStorageTest : public testing::Test {
 
   void reopen_storage() {
     storage.reset();
-    storage = *open_rocks_storage(runtime, directory.get_path() / "data", point_erased_spaces, &syncs);
+    storage = *open_rocks_storage(runtime, directory.get_path() / "data", point_erased_spaces, &syncs, layout);
     syncs.sync_count = 0;
   }
 
@@ -112,6 +113,7 @@ class RocksStorageTest : public testing::Test {
 
   TemporaryDirectory directory;
   std::string point_erased_spaces;
+  StorageLayout layout;
   SyncControl syncs;
   RealRuntime runtime;
   std::unique_ptr<Storage> storage;
@@ -355,6 +357,103 @@ TEST_F(RocksStorageTest, GetsNeverReturnAValueOlderThanTheLastCallback) {
       ASSERT_EQ(*storage->get(probe), expected.contains(probe) ? std::optional(expected[probe]) : std::nullopt);
     }
   }
+}
+
+class CachedRowsTest : public RocksStorageTest {
+ protected:
+  CachedRowsTest() {
+    layout.rows = {.read_spaces = "CR", .written_spaces = "C"};
+    reopen_storage();
+  }
+
+  // A scan does not use the row cache.
+  std::optional<Bytes> scan_value(const Bytes& key) {
+    std::optional<Bytes> result;
+    const auto visit_entry = [&](auto /*key*/, std::string_view value) { return (result = value).has_value(); };
+    EXPECT_TRUE(storage->scan(key, key + '\0', visit_entry).ok());
+    return result;
+  }
+
+  std::optional<Bytes> read_value(const Bytes& key) {
+    std::optional<std::optional<StoredValue>> result;
+    storage->read(key, /*allows_file_range=*/false, [&](auto value) { result = value.value(); });
+    while (!result) runtime.get_event_loop().run_pass();
+    return *result ? std::optional((*result)->bytes) : std::nullopt;
+  }
+
+  void release_syncs() {
+    syncs.blocked = false;
+    syncs.blocked.notify_all();
+  }
+};
+
+TEST_F(CachedRowsTest, ReadsEqualScansDuringAndAfterRandomCommits) {
+  Random random(1);
+  const auto draw_key = [&] { return "CRW"[random.draw_below(3)] + std::to_string(random.draw_below(6)); };
+  const auto check_keys = [&] {
+    for (int count = 0; count < 12; ++count) {
+      const Bytes key = draw_key();
+      if (random.draw_bool(0.3)) storage->is_cached(key);
+      ASSERT_EQ(random.draw_bool(0.5) ? *storage->get(key) : read_value(key), scan_value(key)) << key;
+    }
+  };
+  for (int round = 0; round < 300 && !HasFailure(); ++round) {
+    WriteBatch batch;
+    batch.put(draw_key(), Bytes(std::array{0, 20, 2000, 20'000}[random.draw_below(4)], static_cast<char>(round)));
+    if (random.draw_bool(0.3)) batch.erase(draw_key());
+    if (random.draw_bool(0.1)) batch.erase_range(draw_key(), draw_key());
+    if (random.draw_bool(0.5)) batch.put(draw_key(), std::to_string(round));
+    syncs.failing = round % 100 == 99;
+    syncs.blocked = true;
+    start_write(std::move(batch));
+    runtime.get_event_loop().run_pass();
+    check_keys();
+    release_syncs();
+    wait_for_writes();
+    check_keys();
+    if (syncs.failing.exchange(false)) reopen_storage();
+  }
+  EXPECT_EQ(std::ranges::count(results, false), 3);
+}
+
+TEST_F(CachedRowsTest, GetShowsWhatAScanHasShownBeforeTheCallback) {
+  start_put("C1", "old");
+  wait_for_writes();
+  syncs.blocked = true;
+  start_put("C1", "new");
+  runtime.get_event_loop().run_pass();
+  EXPECT_EQ(*storage->get("C1"), "old");
+  release_syncs();
+  while (scan_value("C1") != "new") std::this_thread::yield();
+  EXPECT_EQ(*storage->get("C1"), "new");
+}
+
+TEST_F(CachedRowsTest, SlowReadDoesNotCacheAReplacedValue) {
+  start_put("R1", "old");
+  wait_for_writes();
+  reopen_storage();
+  syncs.are_reads_blocked = true;
+  bool is_read = false;
+  storage->read("R1", /*allows_file_range=*/false, [&](const auto& /*value*/) { is_read = true; });
+  start_put("R1", "new");
+  wait_for_writes();
+  syncs.are_reads_blocked = false;
+  syncs.are_reads_blocked.notify_all();
+  while (!is_read) runtime.get_event_loop().run_pass();
+  EXPECT_EQ(*storage->get("R1"), "new");
+}
+
+TEST_F(CachedRowsTest, KeyCostsAtMostOneGetOfRocksDb) {
+  start_put("C1", "value");
+  start_put("R1", "value");
+  wait_for_writes();
+  rocksdb::SetPerfLevel(rocksdb::kEnableCount);
+  rocksdb::get_perf_context()->Reset();
+  for (const char* key : {"C1", "R1", "R2"}) {
+    EXPECT_TRUE(storage->is_cached(key));
+    EXPECT_EQ(*storage->get(key), read_value(key));
+  }
+  EXPECT_EQ(rocksdb::get_perf_context()->get_from_memtable_count, 2);
 }
 
 TEST_F(RocksStorageTest, FailedSyncEndsAllAcknowledgements) {
