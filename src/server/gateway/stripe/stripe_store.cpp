@@ -4,15 +4,11 @@
 #include <utility>
 
 #include "control/placement/price.h"
-#include "storage/store/key_location.h"
 
 namespace tierq {
 namespace {
 
-constexpr std::size_t kHintCount = std::size_t{1} << 25U;
 constexpr int kLookupSmoothing = 32;
-
-std::size_t get_hint_index(std::string_view key) { return KeyLocation(key, 1).get_hash() % kHintCount; }
 
 // A read of a missing key is paid for too.
 Task<Status> complete_as_not_found(std::unique_ptr<Ticket> ticket, const RequestContext& context) {
@@ -23,8 +19,7 @@ Task<Status> complete_as_not_found(std::unique_ptr<Ticket> ticket, const Request
 
 }  // namespace
 
-StripeStore::StripeStore(Pipeline& pipeline, ShardSelection selection)
-    : pipeline_(pipeline), selection_(selection), small_object_hints_(kHintCount) {}
+StripeStore::StripeStore(Pipeline& pipeline, ShardSelection selection) : pipeline_(pipeline), selection_(selection) {}
 
 // A lookup waits for its slowest member, so the mean member's round trip is shorter.
 IoNotice StripeStore::make_io_notice(Cost write_cost) const {
@@ -32,13 +27,13 @@ IoNotice StripeStore::make_io_notice(Cost write_cost) const {
   return {.lead_time = lookup_duration_ * 2 / 3, .write_cost = write_cost};
 }
 
-LookupOptions StripeStore::make_read_options(const Requester& requester, const Bytes& key, Ticket* ticket) const {
+LookupOptions StripeStore::make_read_options(const Requester& requester, bool expects_stripe, Ticket* ticket) const {
   const RequestContext& context = requester.context;
   LookupOptions options{
       .goal = selection_ == ShardSelection::kLeastLoaded ? LookupGoal::kShardLoad : LookupGoal::kRecord,
       .deadline = context.deadline,
       .io_class = requester.io_class,
-      .expect_small = small_object_hints_[get_hint_index(key)],
+      .expect_small = !expects_stripe,
       .expect_waits = expect_waits_,
       .notice = make_io_notice(Cost{})};
   options.notice.has_priority = pipeline_.admission->expects_priority(context.tenant);
@@ -52,19 +47,21 @@ LookupOptions StripeStore::make_read_options(const Requester& requester, const B
 }
 
 // A stalled lookup counts as little more than the mean, since the lead time is meant for the typical request.
-void StripeStore::record_lookup(const Bytes& key, const Lookup& lookup) {
+void StripeStore::record_lookup(const Lookup& lookup) {
   lookup_duration_ += (std::min(lookup.duration, 2 * lookup_duration_ + 100us) - lookup_duration_) / kLookupSmoothing;
   expect_waits_ = lookup.has_waits();
-  small_object_hints_[get_hint_index(key)] = lookup.record.layout.is_small();
 }
 
 Task<Result<std::unique_ptr<StripeReader>>> StripeStore::open_stripe(Requester requester, Bytes key) {
   auto ticket = co_await pipeline_.admit_lookup(requester);
   if (!ticket.ok()) co_return ticket.status();
-  auto outcome = co_await lookups_.look_up_key(key, make_read_options(requester, key, ticket->get()));
+  const bool expects_stripe =
+      predictor_.predict_stripe(requester.context.tenant, key, get_maps().get_map().nodes.size());
+  auto outcome = co_await lookups_.look_up_key(key, make_read_options(requester, expects_stripe, ticket->get()));
   if (!outcome.ok()) co_return translate_shed_timeout(outcome.status(), ticket->get());
   auto& [lookup, first_stripe] = *outcome;
-  record_lookup(key, lookup);
+  record_lookup(lookup);
+  predictor_.record_read(requester.context.tenant, key, !lookup.record.layout.is_small());
   if (lookup.record.exists) {
     co_return std::make_unique<StripeReader>(pipeline_, selection_, requester, std::move(key), std::move(lookup),
                                              std::move(*ticket), std::move(first_stripe));
@@ -83,10 +80,11 @@ Task<Result<Bytes>> StripeStore::read_tail_stripe(Requester requester, Bytes key
       co_await (is_first ? pipeline_.admit_request(requester, step) : pipeline_.admit_continuation(requester, step));
   if (!ticket.ok()) co_return ticket.status();
   requester.context.deadline = step.deadline;
-  auto outcome = co_await lookups_.look_up_key(key, make_read_options(requester, key, ticket->get()));
+  auto outcome =
+      co_await lookups_.look_up_key(key, make_read_options(requester, /*expects_stripe=*/true, ticket->get()));
   if (!outcome.ok()) co_return outcome.status();
   auto& [lookup, first_stripe] = *outcome;
-  record_lookup(key, lookup);
+  record_lookup(lookup);
   if (!lookup.record.exists) co_return co_await complete_as_not_found(std::move(*ticket), requester.context);
   if (const Result<ByteRange> range = resolve_slice(lookup.record.layout, 0, slice); !range.ok())
     co_return range.status();
@@ -118,7 +116,7 @@ Task<Result<std::unique_ptr<StripeWriter>>> StripeStore::create_stripe(Requester
     if (Status status = co_await pipeline_.record_space.check_space(key, context.deadline); !status.ok())
       co_return status;
   }
-  small_object_hints_[get_hint_index(key)] = layout.is_small();
+  predictor_.record_write(key, !layout.is_small());
   Record record = pipeline_.make_record(context, *previous);
   co_return std::make_unique<StripeWriter>(pipeline_, requester, std::move(key), layout, std::move(record),
                                            std::move(previous->record), std::move(*ticket));

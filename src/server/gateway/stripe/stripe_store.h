@@ -2,9 +2,9 @@
 
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "server/gateway/stripe/shared_lookups.h"
+#include "server/gateway/stripe/stripe_predictor.h"
 #include "server/gateway/stripe/stripe_reader.h"
 #include "server/gateway/stripe/stripe_writer.h"
 
@@ -33,17 +33,14 @@ class StripeStore {
 
  private:
   [[nodiscard]] IoNotice make_io_notice(Cost write_cost) const;
-  [[nodiscard]] LookupOptions make_read_options(const Requester& requester, const Bytes& key, Ticket* ticket) const;
-  void record_lookup(const Bytes& key, const Lookup& lookup);
+  [[nodiscard]] LookupOptions make_read_options(const Requester& requester, bool expects_stripe, Ticket* ticket) const;
+  void record_lookup(const Lookup& lookup);
 
   Pipeline& pipeline_;
   ShardSelection selection_;
   SharedLookups lookups_{pipeline_};
   Duration lookup_duration_{};  // A moving average.
-
-  // One bit per key hash, set if the key was a small object when last seen. The lookup of a small object asks five
-  // members instead of nine. A wrong bit costs four messages or one round trip.
-  std::vector<bool> small_object_hints_;
+  StripePredictor predictor_;
   bool expect_waits_ = true;  // As in the latest lookup of a read.
 };
 

@@ -26,6 +26,24 @@ TEST_F(LookupTest, StaleSizeHintOnASlowNetworkCostsNoRequest) {
   }
 }
 
+TEST_F(LookupTest, FirstReadsOfATenantsSmallObjectsAskFiveMembers) {
+  config_.gateway_count = 2;
+  start_cluster();
+  for (std::uint32_t key = 0; key < kKeyCount; ++key) expect_ok(client_->write_key(key, {100, 4 * kKiB}));
+  Gateway& gateway = cluster_->get_gateway(1);
+  const auto open_objects = [&](std::uint32_t first_key, std::uint32_t end_key) {
+    for (std::uint32_t key = first_key; key < end_key; ++key) {
+      const RequestContext context{.tenant = tenant_, .deadline = cluster_->get_gateway_process(1).now() + 10s};
+      expect_ok(
+          run_task(gateway.get_objects().open_object(context, campaign::RegisterClient::get_key_name(key))).status());
+    }
+  };
+  open_objects(0, kKeyCount / 2);
+  const std::uint64_t initial_count = gateway.get_stats().call_count;
+  open_objects(kKeyCount / 2, kKeyCount);
+  EXPECT_EQ((gateway.get_stats().call_count - initial_count) / (kKeyCount / 2), kReadQuorum);
+}
+
 TEST_F(LookupTest, WithoutADiskModelAStripeIsReadFromSixMembersAndSurvivesTwoOfThem) {
   config_.node.simulate_disks = false;
   start_cluster();
