@@ -58,7 +58,7 @@ Task<Result<StoredContent>> Operation::store_body(Bytes key, ChecksumRequest che
   Result<RequestBody> body = RequestBody::create(exchange, request, identity, digests, std::move(checksum));
   if (!body.ok()) co_return body.status();
   if (Status status = check_upload_size(body->get_size()); !status.ok()) co_return status;
-  auto writer = co_await store.write_content(std::move(key), body->get_size(), *body, hasher, expected_version);
+  auto writer = co_await store.write_content(std::move(key), *body, hasher, expected_version);
   if (!writer.ok()) co_return writer.status();
   StoredContent content{std::move(*writer), body->get_size(), hasher.finish()};
   if (Status status = body->finish(content.digests); !status.ok()) co_return status;
@@ -67,11 +67,11 @@ Task<Result<StoredContent>> Operation::store_body(Bytes key, ChecksumRequest che
 
 Task<Result<StoredContent>> Operation::store_copy(Bytes key, ObjectStream& source, std::optional<Algorithm> algorithm,
                                                   std::optional<Version> expected_version) {
-  const std::uint64_t size = source.get_range().get_size();
+  const std::uint64_t size = source.get_size();
   if (Status status = check_upload_size(size); !status.ok()) co_return status;
   if (size > kStripeSize && !store.has_client_deadline()) heartbeat.start_sending();
   ContentHasher hasher(digests, md5_batcher, algorithm);
-  auto writer = co_await store.write_content(std::move(key), size, source, hasher, expected_version);
+  auto writer = co_await store.write_content(std::move(key), source, hasher, expected_version);
   if (!writer.ok()) co_return writer.status();
   co_return StoredContent{std::move(*writer), size, hasher.finish()};
 }

@@ -203,7 +203,7 @@ Task<Status> Service::prepare_browser_request(Request& request, const Identity& 
     add_cors_fields(common_head, (*access)->cors_rules, request);
   }
   if (form == nullptr) co_return absl::OkStatus();
-  if (status.ok()) status = co_await form->open_file(objects_.get_resources().buffers, identity.tenant);
+  if (status.ok()) status = form->open_file();
   Result<Request> put_request = status.ok() ? Request::parse(form->get_request()) : status;
   if (!put_request.ok()) co_return put_request.status();
   request = std::move(*put_request);

@@ -265,10 +265,11 @@ Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::create_object(Bytes key
       });
 }
 
-Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::write_content(Bytes key, std::uint64_t size,
-                                                                       ByteSource& source, ContentHasher& hasher,
+Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::write_content(Bytes key, ByteSource& source,
+                                                                       ContentHasher& hasher,
                                                                        std::optional<Version> expected_version) {
-  const Layout layout{.size = size, .modeled_size = options_.modeled_size.value_or(size)};
+  const std::uint64_t size = source.get_size();
+  Layout layout{.size = size, .modeled_size = options_.modeled_size.value_or(size)};
   // The object service names the error.
   if (!layout.is_valid()) co_return co_await create_object(std::move(key), layout, expected_version);
   if (!charged_ && !must_wait_ && !options_.preload) {
@@ -284,6 +285,12 @@ Task<Result<std::unique_ptr<ObjectWriter>>> TenantStore::write_content(Bytes key
   for (std::uint32_t stripe = 0; stripe < layout.get_stripe_count(); ++stripe) {
     Result<Bytes> data = co_await source.read_exactly(layout.get_stripe_size(stripe));
     if (!data.ok()) co_return data.status();
+    if (source.get_size() < layout.size) {
+      if (layout.size != layout.modeled_size)
+        co_return make_error(kInvalidArgument, "a form cannot have a modeled size");
+      layout = Layout::for_size(source.get_size());
+      if (stripe > 0) (*created)->truncate_object(layout.size);
+    }
     co_await hasher.update(*data, tenant_);
     // Admitted before its data has arrived, a slow upload would hold tokens that the tenant's other requests need.
     if (stripe == 0) {

@@ -175,9 +175,8 @@ class TenantStore {
   // Lists keys in [begin, end). `is_partial` is as `RequestContext::is_listing_partial`.
   Task<Result<ListPage>> list_objects(ListRange range, std::uint32_t max_count, bool* is_partial = nullptr);
 
-  // Stores `size` bytes of `source` and adds them to `hasher`. Reads nothing if the tenant's queue is full.
-  Task<Result<std::unique_ptr<ObjectWriter>>> write_content(Bytes key, std::uint64_t size, ByteSource& source,
-                                                            ContentHasher& hasher,
+  // Stores all of `source` and adds it to `hasher`. Reads nothing if the tenant's queue is full.
+  Task<Result<std::unique_ptr<ObjectWriter>>> write_content(Bytes key, ByteSource& source, ContentHasher& hasher,
                                                             std::optional<Version> expected_version = {});
 
   // Replaces `writer`, whose stripes are all written, by a new write of its content if another write has superseded it.

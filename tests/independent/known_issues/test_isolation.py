@@ -76,7 +76,6 @@ class IsolationTest(TmpfsTest):
         # The manual promises 85%. The tolerance is for a shared machine.
         self.assertGreater(min(load.count_by_window(start_time + 70, start_time + 160)), 0.3 * early_count)
 
-    @expect_failure
     def test_concurrent_form_uploads_make_progress(self):
         cluster = self.start_cluster(node={"disks_per_node": 12, "collection_delay": "5s"},
                                      gateway={"buffer_memory": "128MiB"})

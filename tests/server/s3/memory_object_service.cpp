@@ -56,6 +56,11 @@ class MemoryObjectService::Writer final : public ObjectWriter {
     co_return status;
   }
 
+  void truncate_object(std::uint64_t size) override {
+    check_invariant(size > kStripeSize, "a truncated object has only one stripe");
+    object_.record.layout = Layout::for_size(size);
+  }
+
   Task<Status> prepare_commit(std::vector<Bytes> part_keys, Duration /*stripe_timeout*/,
                               TimePoint /*deadline*/) override {
     if (!part_keys.empty() && service_.part_restoration_duration > 0s)

@@ -139,6 +139,10 @@ class ObjectWriter {
   // Call once for each stripe of the layout, with exactly that stripe's bytes. Calls may run concurrently.
   virtual Task<Status> write_stripe(std::uint32_t stripe, Bytes data, TimePoint deadline) = 0;
 
+  // Lowers the object's size. Requires an unscaled object that keeps several stripes, and that no stripe which changes
+  // has been started.
+  virtual void truncate_object(std::uint64_t size) = 0;
+
   // Restores the shards and records that the written stripes have lost, and those of the existing objects `part_keys`,
   // which `commit` then covers too. Optional without parts: it only spares `commit` work that may exceed its deadline.
   // `stripe_timeout` bounds each stripe, and `deadline` the call. Never fails as busy, and does not make the write

@@ -50,6 +50,7 @@ class TailStripeAccess {
             .start_time = get_runtime().now()};
   }
 
+  void set_layout(Layout layout) { object_.head.whole_layout = layout; }
   void stop_pinning() { tasks_.cancel_all(); }
 
  private:
@@ -138,6 +139,12 @@ class SpreadWriter final : public ObjectWriter {
                                                 : write_tail_stripe(stripe, std::move(data), deadline));
     if (status.ok()) ++written_count_;
     co_return status;
+  }
+
+  // An anchor may then name stripes beyond the end, which its collection treats like stripes that were never written.
+  void truncate_object(std::uint64_t size) override {
+    tail_stripes_.set_layout(Layout::for_size(size));
+    head_->truncate_object(size);
   }
 
   Task<Status> prepare_commit(std::vector<Bytes> part_keys, Duration stripe_timeout, TimePoint deadline) override {

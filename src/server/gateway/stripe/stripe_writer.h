@@ -19,6 +19,7 @@ class StripeWriter final : public ObjectWriter {
   ~StripeWriter() override;
 
   Task<Status> write_stripe(std::uint32_t stripe, Bytes data, TimePoint deadline) override;
+  void truncate_object(std::uint64_t size) override { record_.whole_layout = Layout::for_size(size); }
   Task<Status> prepare_commit(std::vector<Bytes> part_keys, Duration stripe_timeout, TimePoint deadline) override;
   Task<Status> commit(Bytes metadata, TimePoint deadline) override;
   void set_precondition(CommitPrecondition precondition) override { precondition_ = std::move(precondition); }

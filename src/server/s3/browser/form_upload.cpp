@@ -5,6 +5,7 @@
 #include "net/http/text.h"
 #include "server/s3/object/tags.h"
 #include "server/s3/request/chunk_decoder.h"
+#include "server/s3/s3_limits.h"
 
 namespace tierq::s3 {
 namespace {
@@ -14,10 +15,9 @@ constexpr std::size_t kMaxFieldsSize = 20 * kKiB;
 constexpr std::size_t kMaxBoundarySize = 70;
 constexpr std::size_t kReadSize = 16 * kKiB;
 constexpr std::string_view kLineBreak = "\r\n";
-constexpr std::string_view kFinalSuffix = "--\r\n";  // Follows the last delimiter.
 
-// A write needs its size first. Up to this size, the gateway finds it by receiving the whole body.
-constexpr std::uint64_t kMaxBufferedSize = 4 * kMiB;
+// A form that exceeds the largest allowed file by more than this is refused before its file is read.
+constexpr std::uint64_t kMaxTrailerSize = 4 * kMiB;
 
 // Returns the parameter `name` of a header field's value, such as the boundary of a Content-Type.
 std::string_view find_field_parameter(std::string_view value, std::string_view name) {
@@ -148,40 +148,23 @@ Result<Identity> FormUpload::authenticate_form(Authenticator& authenticator, Wal
   return authenticator.authenticate_policy(get_field("policy"), signature, now);
 }
 
-Task<Status> FormUpload::buffer_whole_file(TenantBudget& buffers, TenantId tenant) {
-  const std::uint64_t size = buffer_.size() + unreceived_size_;
-  if (size > kMaxUnbudgetedSize) {
-    grant_ = buffers.try_acquire_grant(tenant, size);
-    if (!grant_) co_return make_shortage_status(Resource::kMemory);
-  }
-  buffer_.reserve(size);
-  while (unreceived_size_ > 0) {
-    if (Status status = co_await fill_buffer(); !status.ok()) co_return status;
-  }
-  unread_size_ = buffer_.find(delimiter_);
-  co_return unread_size_ == Bytes::npos ? make_error(kMalformedPostRequest, "no boundary follows the file")
-                                        : absl::OkStatus();
-}
-
 Status FormUpload::check_policy(WallTime now) {
   const Result<SizeRange> allowed = check_form_policy(fields_, now);
   if (allowed.ok()) allowed_sizes_ = *allowed;
   return allowed.status();
 }
 
-Task<Status> FormUpload::open_file(TenantBudget& buffers, TenantId tenant) {
-  is_streamed_ = buffer_.size() + unreceived_size_ > kMaxBufferedSize;
-  if (is_streamed_) {
-    unread_size_ = buffer_.size() + unreceived_size_ - delimiter_.size() - kFinalSuffix.size();
-  } else if (Status status = co_await buffer_whole_file(buffers, tenant); !status.ok()) {
-    co_return status;
-  }
-  if (unread_size_ < allowed_sizes_.min || unread_size_ > allowed_sizes_.max) {
-    co_return make_error(unread_size_ < allowed_sizes_.min ? kEntityTooSmall : kEntityTooLarge,
-                         fmt::format("the file has {} bytes; the policy allows {} to {}", unread_size_,
-                                     allowed_sizes_.min, allowed_sizes_.max));
-  }
-  co_return make_put_head();
+Status FormUpload::open_file() {
+  allowed_sizes_.max = std::min(allowed_sizes_.max, kMaxUploadSize);
+  const std::uint64_t remaining_size = buffer_.size() + unreceived_size_;
+  if (remaining_size > allowed_sizes_.max + kMaxTrailerSize) return make_size_error(kEntityTooLarge);
+  if (remaining_size < allowed_sizes_.min) return make_size_error(kEntityTooSmall);
+  unread_size_ = std::min(remaining_size, allowed_sizes_.max);
+  return make_put_head();
+}
+
+Status FormUpload::make_size_error(ErrorType type) const {
+  return make_error(type, fmt::format("the file must have {} to {} bytes", allowed_sizes_.min, allowed_sizes_.max));
 }
 
 Status FormUpload::make_put_head() {
@@ -203,26 +186,36 @@ Status FormUpload::make_put_head() {
   return absl::OkStatus();
 }
 
-// A streamed file's bytes are returned only once no delimiter can start in them.
+Task<Status> FormUpload::receive_file_data() {
+  buffer_.erase(0, std::exchange(buffer_offset_, 0));
+  std::size_t end = 0;
+  while ((end = buffer_.find(delimiter_)) == Bytes::npos && buffer_.size() <= delimiter_.size()) {
+    if (Status status = co_await fill_buffer(); !status.ok()) co_return status;
+  }
+  if (end == Bytes::npos) {
+    // The delimiter may begin in the last bytes. One more is held back, so that the file's end is known with its data.
+    file_data_end_ = buffer_.size() - delimiter_.size();
+    co_return file_data_end_ < unread_size_ ? absl::OkStatus() : make_size_error(kEntityTooLarge);
+  }
+  if (end > unread_size_) co_return make_size_error(kEntityTooLarge);
+  head_.content_length = head_.content_length.value_or(0) - unread_size_ + end;
+  if (head_.content_length < allowed_sizes_.min) co_return make_size_error(kEntityTooSmall);
+  unread_size_ = file_data_end_ = end;
+  has_found_end_ = true;
+  // The fields after the file are ignored, but a form that is cut off stores nothing.
+  while (unreceived_size_ > 0) {
+    buffer_.resize(end);
+    if (Status status = co_await fill_buffer(); !status.ok()) co_return status;
+  }
+  co_return absl::OkStatus();
+}
+
 Task<Result<std::size_t>> FormUpload::read_body(std::span<char> buffer) {
-  const std::size_t lookahead_size = is_streamed_ ? delimiter_.size() + kFinalSuffix.size() : 0;
-  if (is_streamed_ && unreceived_size_ > 0 && buffer_.size() - buffer_offset_ <= lookahead_size) {
-    buffer_.erase(0, std::exchange(buffer_offset_, 0));
-    while (buffer_.size() <= lookahead_size) {
-      if (Status status = co_await fill_buffer(); !status.ok()) co_return status;
-    }
+  if (buffer_offset_ == file_data_end_ && !has_found_end_) {
+    if (Status status = co_await receive_file_data(); !status.ok()) co_return status;
   }
-  const std::string_view data = std::string_view(buffer_).substr(buffer_offset_);
-  const auto size = std::min<std::uint64_t>({buffer.size(), unread_size_, data.size() - lookahead_size});
-  if (is_streamed_ && (data.substr(0, size + lookahead_size).find(delimiter_) < size ||
-                       (size == unread_size_ && data.substr(size) != delimiter_ + std::string(kFinalSuffix)))) {
-    co_return make_error(
-        kMalformedPostRequest,
-        fmt::format(
-            "a file of more than {} bytes must be the form's last field, and CRLF must follow the last boundary",
-            kMaxBufferedSize));
-  }
-  data.copy(buffer.data(), size);
+  const std::size_t size =
+      buffer_.copy(buffer.data(), std::min(buffer.size(), file_data_end_ - buffer_offset_), buffer_offset_);
   buffer_offset_ += size;
   unread_size_ -= size;
   co_return size;

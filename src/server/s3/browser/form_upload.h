@@ -10,18 +10,19 @@ namespace tierq::s3 {
 // Whether `request` is the POST of an HTML form to a bucket.
 bool is_form_upload(const Request& request);
 
-// Presents such a request as the exchange of a PutObject, whose body is the form's file.
+// Presents such a request as the exchange of a PutObject, whose body is the form's file. The PutObject's
+// `content_length` is an upper bound, which falls to the file's size before `read_body` yields the last byte.
 class FormUpload final : public http::Exchange {
  public:
   // `exchange` outlives this object.
   explicit FormUpload(http::Exchange& exchange) : exchange_(exchange) {}
 
   // Call these four in order. The first reads the body up to the file. The second verifies the policy's signature.
-  // The third checks the fields against the policy, and the last the file's size.
+  // The third checks the fields against the policy, and the last makes the head of the PutObject.
   Task<Status> read_fields(const Request& request);
   Result<Identity> authenticate_form(Authenticator& authenticator, WallTime now) const;
   Status check_policy(WallTime now);
-  Task<Status> open_file(TenantBudget& buffers, TenantId tenant);
+  Status open_file();
 
   // Turns the response of the PutObject into the one that the form asks for.
   [[nodiscard]] Response convert_response(Response response) const;
@@ -41,8 +42,11 @@ class FormUpload final : public http::Exchange {
   Task<Result<std::string>> read_until(std::string separator);
 
   Status substitute_filename(std::string_view filename);
-  Task<Status> buffer_whole_file(TenantBudget& buffers, TenantId tenant);
   Status make_put_head();
+  [[nodiscard]] Status make_size_error(ErrorType type) const;
+
+  // Advances `file_data_end_` by at least one byte, or finds the file's end.
+  Task<Status> receive_file_data();
 
   http::Exchange& exchange_;
   std::string delimiter_;  // With the line break before it.
@@ -52,10 +56,10 @@ class FormUpload final : public http::Exchange {
   SizeRange allowed_sizes_;
   Bytes buffer_;
   std::size_t buffer_offset_ = 0;      // Of the file's next byte.
+  std::size_t file_data_end_ = 0;      // The bytes of `buffer_` before this offset belong to the file.
   std::uint64_t unreceived_size_ = 0;  // Of the body.
-  std::uint64_t unread_size_ = 0;      // Of the file.
-  bool is_streamed_ = false;           // The file is then assumed to be the last field.
-  TenantBudget::Grant grant_;
+  std::uint64_t unread_size_ = 0;      // Of the file. An upper bound until `has_found_end_`.
+  bool has_found_end_ = false;
   std::string target_;
   http::RequestHead head_;
 };

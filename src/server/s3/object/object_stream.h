@@ -37,6 +37,7 @@ class ObjectStream final : public ByteSource {
   // Returns the next bytes, at most `max_size`, which are valid until the next call. Empty at the end of the range.
   Task<Result<std::string_view>> read_some(std::size_t max_size = kStripeSize);
 
+  [[nodiscard]] std::uint64_t get_size() const override { return range_.get_size(); }
   Task<Result<Bytes>> read_exactly(std::size_t size) override;
 
  private:

@@ -17,7 +17,7 @@ Status make_framing_error(std::string_view reason) {
 
 Task<Result<std::size_t>> read_http_body(http::Exchange& exchange, std::span<char> buffer) {
   Result<std::size_t> size = co_await exchange.read_body(buffer);
-  if (size.ok()) co_return size;
+  if (size.ok() || has_error_type(size.status())) co_return size;
   co_return make_error(absl::IsDeadlineExceeded(size.status()) ? kRequestTimeout : kIncompleteBody,
                        get_message(size.status()));
 }

@@ -41,6 +41,8 @@ Status make_error(ErrorType type, const std::string& message) {
   return status;
 }
 
+bool has_error_type(const Status& status) { return status.GetPayload(kErrorTypePayload).has_value(); }
+
 Status make_range_error(std::string_view range, std::uint64_t object_size) {
   Status status =
       make_error(kInvalidRange, fmt::format("\"{}\" is outside the object of {} bytes", range, object_size));

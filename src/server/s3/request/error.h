@@ -49,6 +49,7 @@ inline constexpr ErrorType kSignatureDoesNotMatch{403, "SignatureDoesNotMatch"};
 
 // An error that the client sees as `type`.
 Status make_error(ErrorType type, const std::string& message);
+bool has_error_type(const Status& status);  // Whether `make_error` has made it.
 
 // InvalidRange, for a range outside an object of `object_size` bytes.
 Status make_range_error(std::string_view range, std::uint64_t object_size);

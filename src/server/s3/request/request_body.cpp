@@ -54,16 +54,20 @@ Task<Result<std::size_t>> RequestBody::read_some(std::span<char> buffer) {
 
 Task<Result<Bytes>> RequestBody::read_exactly(std::size_t size) {
   Bytes data(size, '\0');
-  for (std::span<char> unfilled = data; !unfilled.empty();) {
+  std::span<char> unfilled = data;
+  while (!unfilled.empty() && read_size_ < size_) {
     const Result<std::size_t> byte_count = co_await read_some(unfilled);
     if (!byte_count.ok()) co_return byte_count.status();
-    if (*byte_count == 0) {
+    // A form lowers its length when it finds the end of its file.
+    if (!decoder_) size_ = exchange_->get_request().content_length.value_or(size_);
+    if (*byte_count == 0 && read_size_ < size_) {
       co_return make_error(kIncompleteBody, fmt::format("the body is shorter than the declared {} bytes", size_));
     }
     if (sha256_) sha256_->update({unfilled.data(), *byte_count});
     unfilled = unfilled.subspan(*byte_count);
+    read_size_ += *byte_count;
   }
-  read_size_ += size;
+  data.resize(size - unfilled.size());
   if (read_size_ == size_) {
     if (Status status = co_await read_end(); !status.ok()) co_return status;
   }

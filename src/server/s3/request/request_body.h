@@ -14,7 +14,7 @@ class RequestBody final : public ByteSource {
   static Result<RequestBody> create(http::Exchange& exchange, const Request& request, Identity& identity,
                                     const DigestFactory& digests, ChecksumRequest checksum);
 
-  [[nodiscard]] std::uint64_t get_size() const { return size_; }
+  [[nodiscard]] std::uint64_t get_size() const override { return size_; }
 
   // The read that reaches the end of the payload also waits for the end of the body, so that the last stripe is neither
   // ordered nor admitted before it.

@@ -1,6 +1,5 @@
-#include <gtest/gtest-spi.h>
-
 #include "server/s3/browser/form_call.h"
+#include "server/s3/cluster_service_fixture.h"
 #include "server/s3/race_fixture.h"
 
 namespace tierq::s3 {
@@ -228,11 +227,18 @@ TEST_F(BrowserTest, ATruncatedOrCorruptFormIsAClientError) {
 
 TEST_F(BrowserTest, AFieldAfterTheFileIsNeverStored) {
   const std::string submit = "--Boundary\r\nContent-Disposition: form-data; name=\"submit\"\r\n\r\nGo\r\n";
-  ASSERT_EQ(get_outcome(make_form({}, "data", "", submit)), "204");
-  const Reply reply = run_call(make_form({}, make_random_bytes(5 * kMiB), "", submit));
-  EXPECT_EQ(reply.status, 400);
-  EXPECT_THAT(reply.body, testing::HasSubstr("last field"));
-  EXPECT_EQ(run_call({"GET", "/bucket/in/a%3Bb"}).body, "data");
+  for (const Bytes& file : {Bytes("data"), make_random_bytes(5 * kMiB)}) {
+    ASSERT_EQ(get_outcome(make_form({}, file, "", submit)), "204");
+    EXPECT_TRUE(run_call({"GET", "/bucket/in/a%3Bb"}).body == file) << file.size();
+  }
+}
+
+TEST_F(BrowserTest, ThePolicyBoundsTheSizeOfALargeFileExactly) {
+  const std::string condition = fmt::format(R"(,["content-length-range",{0},{0}])", 2 * kStripeSize);
+  EXPECT_EQ(get_outcome(make_form({}, Bytes((2 * kStripeSize) - 1, 'x'), condition)), "EntityTooSmall");
+  EXPECT_EQ(get_outcome(make_form({}, Bytes((2 * kStripeSize) + 1, 'x'), condition)), "EntityTooLarge");
+  EXPECT_EQ(count_keys("o"), 0);
+  EXPECT_EQ(get_outcome(make_form({}, Bytes(2 * kStripeSize, 'x'), condition)), "204");
 }
 
 TEST_F(BrowserTest, AFormMustMeetItsPolicyAndItsKeysScope) {
@@ -362,14 +368,30 @@ TEST_F(BrowserTest, TheFileNameReplacesItsVariableInEveryFieldWithinTheSizeLimit
   EXPECT_EQ(get_outcome(form), "MaxPostPreDataLengthExceededError");
 }
 
-using KnownIssueForm = BrowserTest;
+class ClusterFormTest : public ClusterServiceTest {
+ protected:
+  Reply run_form(Call form) {
+    tenant_.access_key = "first";
+    tenant_.secret_key = ServiceFixture::kSecretKey;
+    return cluster_->get_simulator().run_task(
+        call_service(*service_, cluster_->get_gateway_process(0), "", std::move(form)));
+  }
+};
 
-TEST_F(KnownIssueForm, StoresALargeFileWithoutALineBreakAfterTheLastBoundary) {
-  Call form = make_form({}, make_random_bytes(5 * kMiB));
-  form.body.resize(form.body.size() - 2);
-  const Reply reply = run_call(form);
-  EXPECT_THAT(reply.body, testing::HasSubstr("CRLF"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(reply.get_outcome(), "204"), "IncompleteBody");
+// The gateway learns the file's size only at its end, which can be several stripes before that of the form.
+TEST_F(ClusterFormTest, StoresAFileWhateverFollowsItsBoundary) {
+  ServiceFixture signer;
+  const std::string field =
+      "--Boundary\r\nContent-Disposition: form-data; name=\"a\"\r\n\r\n" + Bytes(2 * kStripeSize, 'x') + "\r\n";
+  for (const std::uint64_t size : {kStripeSize, kStripeSize + 1, (3 * kStripeSize) - 1, 3 * kStripeSize}) {
+    for (const std::string& suffix : {std::string(), field}) {
+      const Bytes file = make_random_bytes(size);
+      Call form = make_form_call(signer, {{"key", "key"}}, file, R"({"bucket":"bucket"},{"key":"key"})", suffix);
+      form.body.resize(form.body.size() - 2);  // The last line break is optional.
+      ASSERT_EQ(run_form(form).get_outcome(), "204") << size;
+      EXPECT_TRUE(run_call({"GET", "/bucket/key"}).body == file) << size;
+    }
+  }
 }
 
 }  // namespace
