@@ -22,6 +22,7 @@
 #include "storage/engine/compaction_space.h"
 #include "storage/engine/deletion_runs.h"
 #include "storage/engine/directories.h"
+#include "storage/engine/hashed_memtable.h"
 #include "storage/engine/large_values.h"
 #include "storage/engine/log_creation.h"
 #include "storage/engine/nonblocking_reads.h"
@@ -112,8 +113,7 @@ rocksdb::Options make_options(const std::shared_ptr<BlockCache>& block_cache) {
   options.compression = rocksdb::kNoCompression;
   options.write_buffer_size = kMemtableSize;
   options.max_write_buffer_number = 3;
-  options.memtable_prefix_bloom_size_ratio = 0.02;
-  options.memtable_whole_key_filtering = true;
+  options.memtable_factory = make_hashed_memtable_factory();
   options.level_compaction_dynamic_level_bytes = true;
   options.max_bytes_for_level_base = 4 * kMemtableSize;
   options.target_file_size_base = 4 * kMemtableSize;
