@@ -376,8 +376,7 @@ Record RecordStore::track_mutation(Batch& batch, StagedKey key, const Record& re
     staged.record = std::move(previous).value_or(Record{});
   }
   const MembershipInterval key_interval = find_key_interval(layout_, membership_interval, name);
-  usage_.count_record(key_interval, name, staged.record, -1);
-  usage_.count_record(key_interval, name, record, 1);
+  usage_.replace_record(key_interval, name, staged.record, record);
   if (recount_ && (!recount_->cursor || make_record_key(membership_interval, name) < *recount_->cursor)) {
     recount_->count_record(membership_interval, name, staged.record, -1);
     recount_->count_record(membership_interval, name, record, 1);

@@ -152,6 +152,20 @@ void UsageCounters::count_record(MembershipInterval membership_interval, std::st
   add_usage(membership_interval, key, measure_record(key, record), get_ledger_count(key, record), factor);
 }
 
+void UsageCounters::replace_record(MembershipInterval membership_interval, std::string_view key, const Record& previous,
+                                   const Record& record) {
+  const auto is_counted = [](const Record& candidate) { return candidate.exists && candidate.version != Version{}; };
+  if (!is_counted(previous) || !is_counted(record) || measure_record(key, previous) != measure_record(key, record)) {
+    count_record(membership_interval, key, previous, -1);
+    count_record(membership_interval, key, record, 1);
+    return;
+  }
+  RecordDigests& digests =
+      change_counter(membership_intervals_, changed_membership_intervals_, membership_interval).digests;
+  digests.add_record(key, previous, -1);
+  digests.add_record(key, record, 1);
+}
+
 void UsageCounters::uncount_false_credit(MembershipInterval membership_interval, std::string_view key,
                                          const Record& record) {
   const std::int64_t byte_count =

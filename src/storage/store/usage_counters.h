@@ -47,6 +47,10 @@ class UsageCounters {
   void count_record(MembershipInterval membership_interval, std::string_view key, const Record& record,
                     std::int64_t factor);
 
+  // Removes `previous` and adds `record`. If their sizes are equal, the tenant's counters are not written again.
+  void replace_record(MembershipInterval membership_interval, std::string_view key, const Record& previous,
+                      const Record& record);
+
   // For loaded counters without the current format: adds back what version 0.7.0 has wrongly subtracted for `record`.
   void uncount_false_credit(MembershipInterval membership_interval, std::string_view key, const Record& record);
 

@@ -51,6 +51,25 @@ TEST_F(UsageCountersTest, OnlyTheTombstonesOfObjectsAndUploadsHaveCreditsInAnyEp
     EXPECT_EQ(get_quota_bytes(make_tenant_key(kTenant, key), credited), -5);
 }
 
+TEST_F(UsageCountersTest, OverwriteWithTheSameSizeWritesOnlyTheSummary) {
+  const Bytes key = make_tenant_key(kTenant, "obucket/key");
+  Record previous{.version = {.epoch = 1}, .exists = true, .layout = Layout::for_size(1000)};
+  UsageCounters counters;
+  counters.count_record(kInterval, key, previous, 1);
+  counters.discard_changes();
+  for (const auto& [size, put_count] : {std::pair{1000, 1}, {2000, 3}, {2000, 1}}) {
+    const Record record{.version = {1, previous.version.counter + 1}, .exists = true, .layout = Layout::for_size(size)};
+    counters.replace_record(kInterval, key, std::exchange(previous, record), record);
+    WriteBatch batch;
+    counters.stage_changes(batch);
+    EXPECT_EQ(batch.mutations.size(), put_count);
+    UsageCounters expected;
+    expected.count_record(kInterval, key, record, 1);
+    EXPECT_EQ(counters.get_membership_interval_summary(kInterval), expected.get_membership_interval_summary(kInterval));
+    EXPECT_EQ(counters.get_membership_interval_bytes(kInterval).byte_count, size);
+  }
+}
+
 TEST_F(UsageCountersTest, AStartCorrectsOnceTheCountersInWhichAProposalWasACredit) {
   const Record object{.version = {.epoch = 254}, .exists = true, .layout = Layout::for_size(1000)};
   const Record proposal = make_proposal(254);
