@@ -254,6 +254,19 @@ TEST_F(ShardStoreTest, AStepSearchesTheIndexForNoBlockThatWasInUseAtTheErasure) 
   EXPECT_EQ(count_unfreed_blocks(), 0);
 }
 
+TEST_F(ShardStoreTest, ErasureOfARecentEntrySearchesTheIndexOnlyForTheLastOfItsBlock) {
+  constexpr std::uint64_t kShardCount = 400;
+  for (std::uint64_t number = 0; number < kShardCount; ++number) ASSERT_TRUE(write_shard(number, "data").ok());
+  const std::uint64_t read_count = disk.get_read_count();
+  for (std::uint64_t number = 0; number < kShardCount; ++number) {
+    store->erase_shard(make_id(number));
+    simulator.run_for(10ms);
+  }
+  free_space();
+  EXPECT_LT(disk.get_read_count() - read_count, kShardCount + 20);  // Each erasure gets its catalog entry.
+  EXPECT_EQ(count_unfreed_blocks(), 0);
+}
+
 TEST_F(ShardStoreTest, SharedBlockIsNotFreedUnderAWriteInProgress) {
   ASSERT_TRUE(write_shard(0, "data").ok());
   store->erase_shard(make_id(0));

@@ -16,6 +16,9 @@ constexpr std::size_t kMaxSegmentCount = 16;
 
 constexpr std::size_t kMaxCheckedCount = 256;
 
+// Most erasures are of recent entries. A segment's counts take 64 KiB.
+constexpr std::size_t kMaxCountedSegmentCount = 4;
+
 LogAddress get_block(LogAddress extent) {
   return {extent.segment, extent.offset - (extent.offset % kBlockSize), kBlockSize};
 }
@@ -72,15 +75,31 @@ LogSpace::LogSpace(Runtime& runtime, Storage& storage, std::uint8_t disk_index, 
 void LogSpace::handle_append(LogAddress address) {
   unindexed_entries_.push_back(address);
   segment_sizes_[address.segment] = address.get_end();
+  if (address.is_packed()) count_appended_entry(address);
   while (!retained_segments_.empty() && *retained_segments_.begin() < address.segment)
     add_erased_extent({retained_segments_.extract(retained_segments_.begin()).value()});
+}
+
+void LogSpace::count_appended_entry(LogAddress address) {
+  std::vector<std::uint8_t>& counts = entry_counts_[address.segment];
+  counts.resize((address.offset / kBlockSize) + 1);
+  ++counts.back();
+  if (entry_counts_.size() > kMaxCountedSegmentCount) entry_counts_.erase(entry_counts_.begin());
+}
+
+bool LogSpace::count_erased_entry(LogAddress address) {
+  const auto counts = entry_counts_.find(address.segment);
+  if (counts == entry_counts_.end() || address.offset / kBlockSize >= counts->second.size()) return false;
+  std::uint8_t& count = counts->second[address.offset / kBlockSize];
+  return count > 0 && --count > 0;
 }
 
 void LogSpace::add_erased_extent(LogAddress extent, std::uint64_t release_number) {
   if (erased_extents_.empty()) step_time_ = runtime_.now() + kStepDelay;
   erased_extents_.insert(extent);
   // Searching the index here spreads the searches. A step would make those of a whole second at once.
-  if (extent.size > 0 && extent.is_packed() && is_block_in_use(get_block(extent))) covered_extents_.insert(extent);
+  if (extent.size > 0 && extent.is_packed() && (count_erased_entry(extent) || is_block_in_use(get_block(extent))))
+    covered_extents_.insert(extent);
   release_number_ = std::max(release_number_, release_number);
 }
 

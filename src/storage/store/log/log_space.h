@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include <deque>
+#include <vector>
 
 #include "runtime/runtime.h"
 #include "storage/store/log/log_state.h"
@@ -42,6 +43,11 @@ class LogSpace {
  private:
   struct Step;
 
+  void count_appended_entry(LogAddress address);
+
+  // Returns true if the block is known to have another entry. Only the index can show that it has none.
+  bool count_erased_entry(LogAddress address);
+
   Step plan_step(bool is_appending);
   [[nodiscard]] bool is_last_block(LogAddress block) const;
   [[nodiscard]] bool is_block_in_use(LogAddress block);
@@ -57,7 +63,11 @@ class LogSpace {
   absl::btree_set<LogAddress> erased_extents_;
   absl::btree_set<LogAddress> covered_extents_;       // Those of them whose block had another entry at their erasure.
   absl::btree_set<std::uint32_t> retained_segments_;  // Possibly empty, but none was written after them.
-  std::uint64_t release_number_;                      // Covers `erased_extents_`.
+
+  // For the last segments that this process has written, the entries of each shared block that are not erased.
+  absl::btree_map<std::uint32_t, std::vector<std::uint8_t>> entry_counts_;
+
+  std::uint64_t release_number_;  // Covers `erased_extents_`.
   std::optional<std::uint64_t> release_mark_;
   TimePoint step_time_;
   bool is_stepping_ = false;
