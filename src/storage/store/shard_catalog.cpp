@@ -129,6 +129,12 @@ Result<std::vector<CatalogEntry>> ShardCatalog::find_older_shards(const Bytes& k
                     make_shard_key(KeySpace::kShardCatalog, disk_index_, {.key = key, .version = version}), max_count);
 }
 
+Result<std::vector<CatalogEntry>> ShardCatalog::find_shards_after(const ShardId& previous, Version version,
+                                                                  std::size_t max_count) {
+  return scan_range(get_successor(make_catalog_key(previous)),
+                    make_catalog_key({.key = previous.key, .version = version}), max_count);
+}
+
 Result<std::vector<CatalogEntry>> ShardCatalog::scan_range(const Bytes& begin, const Bytes& end,
                                                            std::size_t max_count) {
   std::vector<CatalogEntry> entries;

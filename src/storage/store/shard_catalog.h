@@ -51,6 +51,9 @@ class ShardCatalog {
   // Returns up to `max_count` shards of `key` with a version below `version`.
   Result<std::vector<CatalogEntry>> find_older_shards(const Bytes& key, Version version, std::size_t max_count);
 
+  // The same for the key of `previous`, but only the shards that follow `previous` in the catalog.
+  Result<std::vector<CatalogEntry>> find_shards_after(const ShardId& previous, Version version, std::size_t max_count);
+
   // Returns up to `max_count` shards whose addresses are in [begin, end), in the order of the log.
   Result<std::vector<ListedEntry>> scan_log(LogAddress begin, LogAddress end, std::size_t max_count);
 

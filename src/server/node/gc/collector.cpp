@@ -9,17 +9,17 @@ namespace {
 // Further releases are dropped, and their shards wait for the next sweep.
 constexpr std::size_t kMaxPendingCount = 500'000;
 
-// Releases run in small batches, so that they do not hold the event loop.
-constexpr std::size_t kMaxBatchSize = 32;
+// Releases run in small batches, so that they do not hold the event loop. A release and each of its shards count as
+// one.
+constexpr std::size_t kMaxBatchSize = 64;
 constexpr Duration kBatchInterval = 2ms;
-constexpr std::size_t kMaxShardsPerRelease = 4096;
+constexpr std::uint32_t kMaxKnownStripeCount = 4096;
 
-std::vector<CatalogEntry> list_known_shards(const Bytes& key, const KnownShard& shard) {
-  std::vector<CatalogEntry> entries;
-  for (std::uint32_t index = 0; index < std::min<std::size_t>(shard.stripe_count, kMaxShardsPerRelease); ++index)
-    entries.push_back({{key, shard.version, shard.first_stripe + index, shard.shard_index}});
-  return entries;
-}
+// The releases that become due within this time share a wake-up.
+constexpr Duration kWakeUpDelay = 25ms;
+
+// A key's search starts over after a pause of one to two times this length.
+constexpr Duration kCursorLifetime = 5s;
 
 }  // namespace
 
@@ -90,34 +90,74 @@ void Collector::rotate_pins() {
 Task<> Collector::run_releases() {
   while (true) {
     while (releases_.empty()) co_await release_signal_.wait();
-    co_await release_signal_.wait_until(releases_.front().due_time);
-    co_await sleep_for(node_.runtime, kBatchInterval);
-    rotate_pins();
+    if (releases_.front().due_time > node_.runtime.now()) {
+      co_await release_signal_.wait_until(releases_.front().due_time + kWakeUpDelay);
+    } else {
+      co_await sleep_for(node_.runtime, kBatchInterval);
+    }
     const TimePoint now = node_.runtime.now();
-    for (std::size_t count = 0; count < kMaxBatchSize && !releases_.empty() && releases_.front().due_time <= now;
-         ++count) {
+    expire_search_cursors(now);
+    for (std::size_t count = 0; count < kMaxBatchSize && !releases_.empty() && releases_.front().due_time <= now;) {
       Release release = std::move(releases_.front().release);
       releases_.pop_front();
-      if (!erase_shards(release)) delay_release(std::move(release));
+      count += 1 + (release.shard ? erase_known_shards(std::move(release)) : erase_older_shards(std::move(release)));
     }
   }
 }
 
-bool Collector::erase_shards(const Release& release) {
+void Collector::expire_search_cursors(TimePoint now) {
+  if (now < cursor_expiry_time_) return;
+  absl::erase_if(search_cursors_, [](auto& entry) { return !std::exchange(entry.second.is_recent, false); });
+  cursor_expiry_time_ = now + kCursorLifetime;
+}
+
+std::size_t Collector::erase_known_shards(Release release) {
+  const KnownShard shard = release.shard.value_or(KnownShard{});
+  if (is_pinned(shard.version)) {
+    delay_release(std::move(release));
+    return 0;
+  }
+  const auto stripe_count = std::min(shard.stripe_count, kMaxKnownStripeCount);
+  ShardId id{std::move(release.key), shard.version, shard.first_stripe, shard.shard_index};
+  for (std::uint32_t count = 0; count < stripe_count; ++count, ++id.stripe)
+    node_.disks.get_shards(release.disk_index).erase_shard(id);
+  return stripe_count;
+}
+
+std::size_t Collector::erase_older_shards(Release release) {
   ShardStore& shards = node_.disks.get_shards(release.disk_index);
+  SearchCursor& cursor = search_cursors_[std::pair(release.disk_index, release.key)];
+  cursor.is_recent = true;
   const Result<std::vector<CatalogEntry>> entries =
-      release.shard ? list_known_shards(release.key, *release.shard)
-                    : shards.get_catalog().find_older_shards(release.key, release.version, kMaxShardsPerRelease);
-  if (!entries.ok()) return true;
-  bool is_finished = release.shard || entries->size() < kMaxShardsPerRelease;
+      cursor.last_id ? shards.get_catalog().find_shards_after(*cursor.last_id, release.version, kMaxBatchSize)
+                     : shards.get_catalog().find_older_shards(release.key, release.version, kMaxBatchSize);
+  if (!entries.ok() || entries->empty()) return 0;
   for (const CatalogEntry& entry : *entries) {
-    if (is_pinned(entry.id.version)) {
-      is_finished = false;
+    const ShardId& id = entry.id;
+    if (is_pinned(id.version)) {
+      enqueue_pinned_shard(release.disk_index, id);
     } else {
-      shards.erase_shard(entry.id);
+      shards.erase_shard(id);
     }
   }
-  return is_finished;
+  cursor.last_id = entries->back().id;
+  if (entries->size() == kMaxBatchSize) releases_.push_front({node_.runtime.now(), std::move(release)});
+  return entries->size();
+}
+
+// The stripes of one version share a release.
+void Collector::enqueue_pinned_shard(std::uint8_t disk_index, const ShardId& id) {
+  if (!releases_.empty()) {
+    Release& last = releases_.back().release;
+    if (last.shard && last.disk_index == disk_index && last.shard->stripe_count < kMaxKnownStripeCount &&
+        id == ShardId{last.key, last.shard->version, last.shard->first_stripe + last.shard->stripe_count,
+                      last.shard->shard_index}) {
+      ++last.shard->stripe_count;
+      return;
+    }
+  }
+  if (releases_.size() < kMaxPendingCount)
+    delay_release({.key = id.key, .disk_index = disk_index, .shard = {{id.version, id.shard_index, id.stripe}}});
 }
 
 }  // namespace tierq

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <deque>
+#include <optional>
+#include <utility>
 
 #include "runtime/signal.h"
 #include "server/node/gc/last_use_table.h"
@@ -34,18 +37,32 @@ class Collector {
     Release release;
   };
 
+  // A hot key's searches would each step over the index's markers of all its erased versions. So a search continues
+  // after the last shard that the previous one has found. The sweep finds a shard that arrives behind the cursor.
+  struct SearchCursor {
+    std::optional<ShardId> last_id;
+    bool is_recent = false;  // Used since the last expiry.
+  };
+
   void delay_release(Release release);
   void rotate_pins();
   Task<> run_releases();
   Task<> clear_last_uses();
 
-  // Returns false if shards remain because they are pinned or too many.
-  bool erase_shards(const Release& release);
+  void expire_search_cursors(TimePoint now);
+
+  // These return the number of shards that they have visited, and enqueue a release for those that remain.
+  std::size_t erase_known_shards(Release release);
+  std::size_t erase_older_shards(Release release);
+
+  void enqueue_pinned_shard(std::uint8_t disk_index, const ShardId& id);
 
   NodeState node_;
   TimePoint start_time_;
   LastUseTable last_uses_{node_};
   std::deque<PendingRelease> releases_;
+  absl::flat_hash_map<std::pair<std::uint8_t, Bytes>, SearchCursor> search_cursors_;  // By disk index and key.
+  TimePoint cursor_expiry_time_;
 
   // Two generations of pinned write ids, each lasting `collection_delay`.
   absl::flat_hash_set<std::uint64_t> recent_pins_;

@@ -117,11 +117,7 @@ Task<DirtyKeyChecker::ShardAction> DirtyKeyChecker::choose_action(std::uint8_t d
   if (!lookup.ok() || lookup->group_epoch != map.get_group_epoch(location.get_group(map))) co_return ShardAction::kKeep;
   const Record& record = lookup->record;
   const Version base = record.get_rank().position.base;
-  if (base > id.version) {
-    if (co_await collector_.is_delay_over(id)) co_return ShardAction::kErase;
-    collector_.enqueue_release({id.key, base, disk_index});
-    co_return ShardAction::kKeep;
-  }
+  if (base > id.version) co_return co_await collector_.is_delay_over(id) ? ShardAction::kErase : ShardAction::kRelease;
   // A plain write between `base` and a conditional write's version still ranks above that write.
   if (record.version > id.version)
     co_return id.version == base || id.version.epoch < lookup->settled_epoch ? ShardAction::kRelease

@@ -14,6 +14,27 @@ class CollectionTest : public ClusterFixture {
   void expect_collection() { expect_clean_except_tail_stripe_traces(3 * config_.node.collection_delay); }
 };
 
+// Every 16th write asks for a search, which must not visit the pinned versions again.
+TEST_F(CollectionTest, WorkForAHotKeyIsLinearInItsPinnedVersions) {
+  constexpr std::uint64_t kWriteCount = 640;
+  start_cluster();
+  const DiskId disk = find_shards(0).front().first;
+  run_for(3 * config_.node.collection_delay);
+  std::vector<LocateShard> requests;
+  for (std::uint64_t count = 0; count < kWriteCount; ++count) {
+    expect_ok(client_->write_key(0, {1000, kStripeSize}));
+    for (const auto& [holder, id] : find_shards(0)) {
+      if (holder == disk) requests.push_back({.id = id, .disk_index = disk.index});
+    }
+  }
+  for (const LocateShard& request : requests) expect_ok(call_node(disk.node, request).status());
+  ASSERT_GT(requests.size(), kWriteCount / 2);
+  const std::uint64_t read_count = cluster_->get_node_disk(disk.node).get_read_count();
+  run_for(4 * config_.node.collection_delay);
+  EXPECT_LT(cluster_->get_node_disk(disk.node).get_read_count() - read_count, 5 * kWriteCount);
+  expect_clean_except_tail_stripe_traces(0s);
+}
+
 TEST_F(CollectionTest, RestartedNodeCollectsTheShardsOfItsLostReleases) {
   start_cluster();
   write_all_keys();
