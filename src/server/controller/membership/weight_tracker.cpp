@@ -1,6 +1,7 @@
 #include "server/controller/membership/weight_tracker.h"
 
 #include <cmath>
+#include <utility>
 
 #include "control/placement/topology.h"
 
@@ -90,9 +91,10 @@ bool WeightTracker::take_sample(const ClusterMap& map, const ReportTable& report
         compare_with_ratio(factor, map.nodes[disk.node].get_disk_weight(disk.index).speed_factor, kMinSpeedRatio);
     DiskState& state = disks_[disk];
     std::optional<Difference>& difference = state.difference;
+    const bool had_matched = std::exchange(state.has_matched, direction == 0);
     if (direction == 0) {
       difference.reset();
-      state.is_new = false;
+      if (had_matched) state.is_new = false;
       continue;
     }
     if (!difference || difference->direction != direction)

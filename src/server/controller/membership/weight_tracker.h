@@ -11,7 +11,8 @@ namespace tierq {
 // change moves data, so a speed factor changes only after a large difference has lasted.
 class WeightTracker {
  public:
-  // The delay for a disk whose factor has not matched its speed since it was added.
+  // The delay for a disk whose factor has not matched its speed in two consecutive samples since it was added. The
+  // first report of a disk may rest on a single I/O.
   static constexpr Duration kNewDiskDelay = 3s;
 
   // The delay for any other disk. It doubles whenever the disk's factor reverses its direction.
@@ -35,6 +36,7 @@ class WeightTracker {
   struct DiskState {
     std::uint64_t store_id = 0;
     bool is_new = false;
+    bool has_matched = false;  // In the last sample.
     Duration delay = kChangeDelay;
     int last_direction = 0;
     std::optional<Difference> difference;
