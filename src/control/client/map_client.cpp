@@ -155,7 +155,7 @@ std::uint64_t MapClient::get_incarnation_id() const { return updater_->get_reade
 std::vector<NodeId> MapClient::list_failing_nodes() {
   std::vector<NodeId> nodes;
   for (std::size_t id = 0; id < peers_.size(); ++id) {
-    if (peers_[id] == nullptr || !map_.nodes[id].up || !peers_[id]->is_failing(kExchangeTimeout)) continue;
+    if (peers_[id] == nullptr || !peers_[id]->is_failing(kExchangeTimeout) || !map_.nodes[id].up) continue;
     peers_[id]->check_responsive(kExchangeTimeout);
     nodes.push_back(static_cast<NodeId>(id));
   }

@@ -46,7 +46,9 @@ Duration Peer::extend_timeout(Duration timeout) const {
 
 Duration Peer::get_transfer_time() const { return transfers_.get_recent_duration(client_.runtime_.get_recent_time()); }
 
-bool Peer::is_failing(Duration timeout) const { return failed_ || silent_since_ <= client_.runtime_.now() - timeout; }
+bool Peer::is_failing(Duration timeout) const {
+  return failed_ || (silent_since_ != kNever && silent_since_ <= client_.runtime_.now() - timeout);
+}
 
 void Peer::ping_if_silent(Duration silence, TimePoint now) {
   if (silent_since_ > now - silence) return;
