@@ -11,7 +11,6 @@
 #include "control/consensus/etcd/etcd_store.h"
 #include "runtime/signal.h"
 #include "runtime/storage_keys.h"
-#include "runtime/tcp/address.h"
 #include "scheduling/registry/policies.h"
 #include "server/controller/controller.h"
 #include "server/node/node.h"
@@ -134,7 +133,7 @@ Status run_node(const std::filesystem::path& config_file, bool is_empty_disk) {
   };
   file->node.is_declared_empty = is_empty_disk || is_disk_declared(file->data_directory, DiskDeclaration::kEmpty);
   file->node.is_declared_moved = is_disk_declared(file->data_directory, DiskDeclaration::kMoved);
-  file->node.connects_ahead = !is_loopback_address(file->node.listen_address);
+  file->node.connects_ahead = true;
   const auto node = start_reopening_node(runtime, open_storage, [&](Storage& opened) -> Result<std::unique_ptr<Node>> {
     if (std::exchange(is_empty_disk, false)) {
       if (Status status = check_storage_unused(opened, file->data_directory); !status.ok()) return status;

@@ -26,7 +26,7 @@ struct NodeConfig {
   // Of the lock that the process holds on its storage: no two running processes have the same id. 0 if it is unknown.
   std::uint64_t lock_id = 0;
 
-  // Connects to the other nodes after the start instead of on first use. Not worth the sockets within one machine.
+  // Connects to the other nodes after the start instead of on first use. Connections cost a simulation only memory.
   bool connects_ahead = false;
 
   std::uint8_t disk_count = 12;

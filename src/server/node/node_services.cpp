@@ -91,8 +91,8 @@ void NodeServices::handle_map_change(const MapChanges& changes) {
   split_preparer_.handle_map_change();
   substitutes_.handle_map_change(changes);
   merge_service_.handle_map_change(changes);
-  voted_epochs_.handle_map_change();
-  inventory_.handle_map_change();
+  voted_epochs_.handle_map_change(changes);
+  inventory_.handle_map_change(changes);
   reference_auditor_.handle_map_change(changes);
   purger_.handle_map_change();
   sweeper_.handle_map_change(changes);
@@ -143,6 +143,7 @@ void NodeServices::run_maintenance() {
   records_.flush_confirmations();
   records_.get_recent_changes().expire_entries(state_.runtime.now());
   inventory_.run_maintenance();
+  memberships_.prune_unsettled_memberships();  // The inventory has marked those that are complete.
   substitutes_.run_maintenance();
   repairer_.request_scheduling();
   usage_keeper_.handle_tick(/*has_quotas=*/environment_.quotas.data.size() > wire::encode(QuotaList()).size());
@@ -154,7 +155,8 @@ void NodeServices::fill_report(NodeReport& report) {
   report.map_epoch = state_.maps.get_map().epoch;
   report.is_ready_for_split = split_preparer_.is_ready();
   report.write_count = storage_.get_durable_write_count();
-  report.swept_epoch = state_.maps.get_map().min_write_epoch;
+  const Epoch min_write_epoch = state_.maps.get_map().min_write_epoch;
+  report.swept_epoch = std::min(min_write_epoch, memberships_.get_min_swept_epoch().value_or(min_write_epoch));
   const DeviceMonitor& device = storage_.get_device();
   report.is_device_hung = device.get_stall_duration() >= DeviceMonitor::kStallTimeout;
   const Duration delay = device.get_delay();
@@ -175,10 +177,8 @@ void NodeServices::fill_report(NodeReport& report) {
   substitutes_.describe_requests(report);
   reference_auditor_.describe_results(report);
   report.activity.queued_count = static_cast<std::uint32_t>(disks_.get_queued_count());
-  for (const auto& [group, membership] : memberships_.get_memberships()) {
-    report.swept_epoch = std::min(report.swept_epoch, membership->swept_epoch);
+  for (const MembershipPtr& membership : memberships_.list_unsettled_memberships())
     memberships_.describe_membership(*membership, report);
-  }
   // A full member whose merges fail lacks the shards of the records that it refuses, so its slot should move.
   std::erase_if(report.unchecked_groups, [&](GroupId group) {
     const Membership& membership = *memberships_.find_membership(group);

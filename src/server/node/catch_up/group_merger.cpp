@@ -215,7 +215,7 @@ Task<Status> GroupMerger::catch_up(Membership& membership, MergeScope scope) {
   node_.memberships.mark_synced(membership);
   voted_epochs_.record_vote(membership.membership_interval.group);
   disputed_groups_.erase(membership.membership_interval.group);
-  membership.swept_epoch = std::max(membership.swept_epoch, *settled_epoch);
+  node_.memberships.raise_swept_epoch(membership, *settled_epoch);
   co_return absl::OkStatus();
 }
 

@@ -176,7 +176,8 @@ void SubstituteTracker::serve_request(const RequireMerge& request, rpc::Responde
   for (const auto& [group, digests] : request.entries) {
     Membership* membership = node_.memberships.find_membership(group);
     if (membership == nullptr || (digests && digests == compute_digests(group))) continue;
-    membership->uncertain_merge_count = ++membership->required_merge_count;
+    node_.memberships.require_merge(*membership);
+    membership->uncertain_merge_count = membership->required_merge_count;
     on_merge_required_();
   }
   add_write_barrier();

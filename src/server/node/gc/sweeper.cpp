@@ -97,12 +97,12 @@ Task<> Sweeper::run_early_merges() {
   };
   for (bool is_finished = true;;) {
     co_await merge_signal_.wait_until(is_finished ? kNever : node_.runtime.now() + kMergeRetryInterval);
-    std::vector<MembershipPtr> memberships = node_.memberships.list_memberships();
+    std::vector<MembershipPtr> memberships = node_.memberships.list_unsettled_memberships();
     std::erase_if(memberships,
                   [&](const MembershipPtr& membership) { return is_merged(membership) || !membership->is_synced(); });
     co_await merge_groups(memberships);
     if (!memberships.empty() && std::ranges::all_of(memberships, is_merged)) on_merged_();
-    is_finished = std::ranges::all_of(node_.memberships.list_memberships(), is_merged);
+    is_finished = std::ranges::all_of(node_.memberships.list_unsettled_memberships(), is_merged);
   }
 }
 

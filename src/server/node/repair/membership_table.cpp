@@ -1,5 +1,7 @@
 #include "server/node/repair/membership_table.h"
 
+#include <ranges>
+
 #include <bitset>
 
 #include "base/check.h"
@@ -18,6 +20,9 @@ constexpr std::size_t kMaxRecheckedKeyCount = 64;
 
 // Of a group's recent changes. All nodes are up at a split, so the members differ only in the latest ones.
 constexpr std::size_t kMaxRegroupedKeyCount = 64;
+
+// By each call of `prune_unsettled_memberships`.
+constexpr std::size_t kVerifiedMembershipCount = 8;
 
 // What the member knows of all keys of `parent` also holds for those of `group`. Its tasks start anew.
 MembershipPtr make_half(const Membership& parent, GroupId group) {
@@ -86,7 +91,7 @@ void MembershipTable::update_memberships(const MapChanges& changes, const std::v
     // The voters of an earlier group epoch may have left or restarted, and then track no substitutes.
     if (affects_all_groups || !membership->has_tracking_voters || membership->merged_epoch < membership->group_epoch ||
         has_suspect_holder(maps_.get_map().groups[id], is_suspect)) {
-      ++membership->required_merge_count;
+      require_merge(*membership);
     }
   }
 }
@@ -159,13 +164,17 @@ void MembershipTable::remove_membership(GroupId group) {
   membership->is_current = false;
   std::erase(by_disk_[membership->disk_index], membership);
   unsynced_groups_.erase(group);
+  unsettled_memberships_.erase(group);
+  uncount_swept_epoch(membership->swept_epoch);
   by_group_[group] = nullptr;
 }
 
 void MembershipTable::add_membership(const MembershipPtr& membership) {
   const GroupId group_id = membership->membership_interval.group;
-  read_group_state(*membership);
   memberships_.emplace(group_id, membership);
+  mark_unsettled(*membership);
+  ++counts_by_swept_epoch_[membership->swept_epoch];
+  read_group_state(*membership);
   by_group_[group_id] = membership.get();
   by_disk_[membership->disk_index].push_back(membership);
   if (!membership->is_synced()) {
@@ -187,6 +196,8 @@ MembershipPtr MembershipTable::make_membership(MembershipInterval membership_int
     membership->state = MemberState::kSynced;
     membership->merged_epoch = map.creation_epoch;
     membership->has_tracking_voters = true;
+    // No node has changed yet. Before the finalization, only a merge shows whether the voters track substitutes.
+    if (map.epoch == map.creation_epoch && map.is_upgrade_finalized()) membership->required_merge_count = 0;
   } else if (is_initial_member || records_.has_sync_marker(membership_interval).value_or(false)) {
     membership->state = MemberState::kRestarted;
   } else {
@@ -199,7 +210,7 @@ MembershipPtr MembershipTable::make_membership(MembershipInterval membership_int
   return membership;
 }
 
-void MembershipTable::read_group_state(Membership& membership) const {
+void MembershipTable::read_group_state(Membership& membership) {
   const ClusterMap& map = maps_.get_map();
   const Group& group = map.groups[membership.membership_interval.group];
   std::bitset<kGroupSize> backfilling;
@@ -213,6 +224,7 @@ void MembershipTable::read_group_state(Membership& membership) const {
     if (!map.is_disk_up(group.disks[slot])) lost.set(slot);
   }
   membership.group_epoch = map.get_group_epoch(membership.membership_interval.group);
+  if (!membership.has_merged()) mark_unsettled(membership);
   membership.has_live_source = copyable[membership.slot];
   membership.has_displaced_voter = std::ranges::any_of(group.backfills,
                                                        [&](const Backfill& backfill) {
@@ -254,6 +266,41 @@ std::vector<MembershipPtr> MembershipTable::list_memberships() const {
   return list;
 }
 
+std::vector<MembershipPtr> MembershipTable::list_unsettled_memberships() const {
+  const auto memberships = std::views::values(unsettled_memberships_);
+  return {memberships.begin(), memberships.end()};
+}
+
+void MembershipTable::mark_unsettled(const Membership& membership) {
+  const GroupId group = membership.membership_interval.group;
+  if (membership.is_current && !unsettled_memberships_.contains(group))
+    unsettled_memberships_.emplace(group, memberships_.at(group));
+}
+
+void MembershipTable::prune_unsettled_memberships() {
+  absl::erase_if(unsettled_memberships_, [](const auto& entry) { return entry.second->is_settled(); });
+  auto entry = memberships_.lower_bound(next_verified_group_);
+  for (std::size_t count = 0; count < kVerifiedMembershipCount && entry != memberships_.end(); ++count, ++entry) {
+    check_invariant(entry->second->is_settled() || unsettled_memberships_.contains(entry->first),
+                    "an unsettled membership is not in unsettled_memberships_");
+  }
+  next_verified_group_ = entry == memberships_.end() ? 0 : entry->first;
+}
+
+std::optional<Epoch> MembershipTable::get_min_swept_epoch() const {
+  return counts_by_swept_epoch_.empty() ? std::nullopt : std::optional(counts_by_swept_epoch_.begin()->first);
+}
+
+void MembershipTable::raise_swept_epoch(Membership& membership, Epoch epoch) {
+  if (epoch <= membership.swept_epoch || !membership.is_current) return;
+  uncount_swept_epoch(std::exchange(membership.swept_epoch, epoch));
+  ++counts_by_swept_epoch_[epoch];
+}
+
+void MembershipTable::uncount_swept_epoch(Epoch epoch) {
+  if (--counts_by_swept_epoch_[epoch] == 0) counts_by_swept_epoch_.erase(epoch);
+}
+
 std::size_t MembershipTable::count_missing_keys(std::uint8_t disk_index) const {
   std::size_t count = 0;
   for (const MembershipPtr& membership : by_disk_[disk_index]) count += membership->missing.size();
@@ -284,7 +331,13 @@ bool MembershipTable::is_current_shard(std::uint8_t disk_index, const ShardId& i
 void MembershipTable::request_merge(GroupId group) {
   const auto position = memberships_.find(group);
   if (position == memberships_.end() || std::exchange(position->second->needs_merge, true)) return;
+  mark_unsettled(*position->second);
   handlers_.on_merge_needed(position->second);
+}
+
+void MembershipTable::require_merge(Membership& membership) {
+  ++membership.required_merge_count;
+  mark_unsettled(membership);
 }
 
 void MembershipTable::mark_substituted_slots(Membership& membership, std::bitset<kGroupSize> slots, bool has_deficit) {
@@ -292,6 +345,7 @@ void MembershipTable::mark_substituted_slots(Membership& membership, std::bitset
   membership.substituted_slots |= slots;
   if (!has_deficit) return;
   membership.unprotected_slots |= slots;
+  mark_unsettled(membership);
   unprotected_groups_.insert(membership.membership_interval.group);
 }
 
@@ -343,6 +397,7 @@ void MembershipTable::check_key(const Bytes& key) {
   } else {
     membership->defer_key(key);
     membership->has_unread_record = true;
+    mark_unsettled(*membership);
     handlers_.on_inventory_needed();
   }
 }
@@ -375,6 +430,7 @@ void MembershipTable::check_record(Membership& membership, const Bytes& key, con
     membership.min_missing_epoch.reset();
   }
   if (stripes.empty()) return;
+  mark_unsettled(membership);
   const std::uint8_t shard_index = locate_key(key).get_shard_index(membership.slot);
   Epoch epoch = std::min(record.version.epoch, membership.min_missing_epoch.value_or(record.version.epoch));
   if (epoch >= node_change_epoch_) {

@@ -202,6 +202,9 @@ struct Membership {
 
   [[nodiscard]] bool is_complete() const { return is_repair_idle() && is_inventory_complete; }
 
+  // Whether the member has no work, and adds nothing to the node's report.
+  [[nodiscard]] bool is_settled() const { return is_complete() && has_merged() && unprotected_slots.none(); }
+
   // Postponed keys keep counting while a new inventory lists them again.
   [[nodiscard]] std::uint64_t get_backlog_bytes() const {
     return std::max(missing_bytes + unlisted_bytes + uncopied_bytes + (postponed ? postponed->byte_count : 0),
@@ -248,6 +251,17 @@ class MembershipTable {
   [[nodiscard]] const absl::btree_set<GroupId>& get_unsynced_groups() const { return unsynced_groups_; }
   void mark_synced(Membership& membership);
 
+  // A copy in group order of the memberships that may not be settled. Reports and map changes visit only these, so only
+  // this class may end `Membership::is_settled`.
+  [[nodiscard]] std::vector<MembershipPtr> list_unsettled_memberships() const;
+
+  // Takes the settled ones off that list, and verifies for a few others that they are still settled.
+  void prune_unsettled_memberships();
+
+  // The least `Membership::swept_epoch`, if the node has any membership.
+  [[nodiscard]] std::optional<Epoch> get_min_swept_epoch() const;
+  void raise_swept_epoch(Membership& membership, Epoch epoch);
+
   // The groups that may have missing or postponed keys, or state of their repair. Periodic work visits only these.
   [[nodiscard]] const absl::btree_set<GroupId>& get_repair_groups() const { return repair_groups_; }
   void add_repair_group(GroupId group) { repair_groups_.insert(group); }
@@ -258,6 +272,9 @@ class MembershipTable {
   [[nodiscard]] KeyLocation locate_key(std::string_view key) const { return {key, maps_.get_map().groups.size()}; }
 
   void request_merge(GroupId group);
+
+  // Increments `Membership::required_merge_count`.
+  void require_merge(Membership& membership);
 
   // Call once the vote of `membership` is durable for a record that places the shards of `slots` elsewhere or nowhere.
   void mark_substituted_slots(Membership& membership, std::bitset<kGroupSize> slots, bool has_deficit);
@@ -311,7 +328,9 @@ class MembershipTable {
   void remove_membership(GroupId group);
   void update_membership(GroupId group_id);
   MembershipPtr make_membership(MembershipInterval membership_interval, std::size_t slot, std::uint8_t disk_index);
-  void read_group_state(Membership& membership) const;
+  void read_group_state(Membership& membership);
+  void mark_unsettled(const Membership& membership);
+  void uncount_swept_epoch(Epoch epoch);
 
   NodeId self_;
   MapClient& maps_;
@@ -322,6 +341,9 @@ class MembershipTable {
   Epoch node_change_epoch_ = 0;           // Any change of a node can cost a substitute its shards.
   absl::btree_map<NodeId, NodeInfo> down_nodes_;
   absl::btree_map<GroupId, MembershipPtr> memberships_;
+  absl::btree_map<GroupId, MembershipPtr> unsettled_memberships_;
+  GroupId next_verified_group_ = 0;
+  absl::btree_map<Epoch, std::size_t> counts_by_swept_epoch_;
   absl::btree_set<GroupId> unsynced_groups_;
   absl::btree_set<GroupId> repair_groups_;
   absl::btree_set<GroupId> unprotected_groups_;

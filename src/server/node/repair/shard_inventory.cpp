@@ -1,5 +1,8 @@
 #include "server/node/repair/shard_inventory.h"
 
+#include <iterator>
+#include <ranges>
+
 #include "base/codec.h"
 #include "runtime/storage_keys.h"
 
@@ -53,18 +56,20 @@ ShardInventory::ShardInventory(NodeState node) : node_(node), signal_(node.runti
 
 // The shards of an ended membership interval are erased without a trace in the queue, and a recovery can resume that
 // membership interval.
-void ShardInventory::handle_map_change() {
-  std::vector<GroupId> groups;
-  for (const auto& [group, mark] : marks_) {
+void ShardInventory::handle_map_change(const MapChanges& changes) {
+  std::vector<GroupId> groups = changes.groups;
+  if (changes.is_replaced || !changes.nodes.empty())
+    std::ranges::copy(std::views::keys(marks_), std::back_inserter(groups));
+  std::erase_if(groups, [&](GroupId group) {
+    const auto mark = marks_.find(group);
     const Membership* membership = node_.memberships.find_membership(group);
-    if (membership == nullptr || make_mark(*membership) != mark) groups.push_back(group);
-  }
+    return mark == marks_.end() || (membership != nullptr && make_mark(*membership) == mark->second);
+  });
   if (groups.empty()) return;
   std::ranges::sort(groups);
   WriteBatch batch;
   for (const GroupId group : groups) {
-    marks_.erase(group);
-    batch.erase(make_mark_key(group));
+    if (marks_.erase(group) > 0) batch.erase(make_mark_key(group));
   }
   node_.storage.write(std::move(batch));
 }
@@ -128,7 +133,8 @@ void ShardInventory::run_maintenance() {
   }
   if (marks_.size() == node_.memberships.get_memberships().size()) return;
   WriteBatch batch;
-  for (const auto& [group, membership] : node_.memberships.get_memberships()) {
+  for (const MembershipPtr& membership : node_.memberships.list_unsettled_memberships()) {
+    const GroupId group = membership->membership_interval.group;
     if (membership->is_complete() && marks_.emplace(group, make_mark(*membership)).second)
       batch.put(make_mark_key(group), wire::encode(make_mark(*membership)));
   }
@@ -173,7 +179,7 @@ Task<> ShardInventory::run_inventories() {
 
   while (true) {
     bool is_pending = false;
-    for (const MembershipPtr& membership : node_.memberships.list_memberships()) {
+    for (const MembershipPtr& membership : node_.memberships.list_unsettled_memberships()) {
       if (membership->needs_inventory || membership->needs_refill()) co_await scan_records(*membership);
       is_pending = is_pending || membership->needs_inventory || membership->inventory_cursor;
     }

@@ -18,7 +18,7 @@ class ShardInventory {
   explicit ShardInventory(NodeState node);
 
   // Call after the membership table was updated.
-  void handle_map_change();
+  void handle_map_change(const MapChanges& changes);
 
   // Marks the membership intervals that have become complete, and lists postponed keys again when they are due.
   void run_maintenance();

@@ -1,5 +1,8 @@
 #include "server/node/startup/voted_epoch_table.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "base/codec.h"
 #include "runtime/storage_keys.h"
 #include "server/node/service/record_space.h"
@@ -26,6 +29,7 @@ VotedEpochs load_voted_epochs(Storage& storage, const GroupLayout& layout, Group
 // The storage may not show the latest entries yet.
 void VotedEpochTable::handle_split() {
   const std::size_t parent_count = std::exchange(group_count_, node_.maps.get_map().groups.size());
+  common_epoch_.reset();
   for (const auto& [parent, epochs] : std::exchange(entries_, {})) {
     for (std::size_t group = parent; group < group_count_; group += parent_count)
       entries_[static_cast<GroupId>(group)] = epochs;
@@ -42,10 +46,17 @@ void VotedEpochTable::set_epochs(GroupId group, VotedEpochs epochs) {
   if (!batch.mutations.empty()) node_.storage.write(std::move(batch));
 }
 
-void VotedEpochTable::handle_map_change() {
+void VotedEpochTable::handle_map_change(const MapChanges& changes) {
   WriteBatch batch;
-  for (const auto& [group, membership] : node_.memberships.get_memberships()) {
-    if (membership->is_synced()) stage_epochs(batch, group, get_current_epochs(group));
+  const auto stage_group = [&](GroupId group) {
+    const Membership* membership = node_.memberships.find_membership(group);
+    if (membership != nullptr && membership->is_synced()) stage_epochs(batch, group, get_current_epochs(group));
+  };
+  const Epoch epoch = node_.maps.get_map().min_write_epoch;
+  if (std::exchange(common_epoch_, epoch) != epoch || changes.is_replaced || !changes.nodes.empty()) {
+    std::ranges::for_each(std::views::keys(node_.memberships.get_memberships()), stage_group);
+  } else {
+    std::ranges::for_each(changes.groups, stage_group);
   }
   if (!batch.mutations.empty()) node_.storage.write(std::move(batch));
 }
@@ -63,14 +74,16 @@ VotedEpochs& VotedEpochTable::get_entry(GroupId group) {
 
 void VotedEpochTable::stage_epochs(WriteBatch& batch, GroupId group, VotedEpochs epochs) {
   VotedEpochs& entry = get_entry(group);
-  if (entry == epochs || !node_.maps.get_map().has_format4()) return;
-  const std::vector<GroupId> ids = node_.records.get_layout().list_state_ids(group);
-  if (RecordSpace(node_).accepts_metadata()) {
-    entry = epochs;
-    batch.put(make_entry_key(ids.front()), wire::encode(epochs));
-  } else if (std::exchange(entry, {}) != VotedEpochs()) {
-    for (const GroupId id : ids) batch.erase(make_entry_key(id));
+  if (entry != epochs && node_.maps.get_map().has_format4()) {
+    const std::vector<GroupId> ids = node_.records.get_layout().list_state_ids(group);
+    if (RecordSpace(node_).accepts_metadata()) {
+      entry = epochs;
+      batch.put(make_entry_key(ids.front()), wire::encode(epochs));
+    } else if (std::exchange(entry, {}) != VotedEpochs()) {
+      for (const GroupId id : ids) batch.erase(make_entry_key(id));
+    }
   }
+  if (entry != get_current_epochs(group)) common_epoch_.reset();
 }
 
 }  // namespace tierq

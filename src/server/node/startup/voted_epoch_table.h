@@ -27,7 +27,7 @@ class VotedEpochTable {
   void handle_split();
 
   // Call after the membership table was updated.
-  void handle_map_change();
+  void handle_map_change(const MapChanges& changes);
 
  private:
   [[nodiscard]] VotedEpochs get_current_epochs(GroupId group) const;
@@ -37,6 +37,9 @@ class VotedEpochTable {
   NodeState node_;
   std::size_t group_count_ = node_.maps.get_map().groups.size();  // Of the map that names the groups of `entries_`.
   absl::flat_hash_map<GroupId, VotedEpochs> entries_;
+
+  // Set while the entries of all voting members have the epochs of the last map, to its `min_write_epoch`.
+  std::optional<Epoch> common_epoch_;
 };
 
 }  // namespace tierq
