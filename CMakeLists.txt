@@ -37,3 +37,8 @@ tierq_add_subdirectories(${PROJECT_SOURCE_DIR}/src)
 tierq_add_subdirectories(${PROJECT_SOURCE_DIR}/tests)
 tierq_add_subdirectories(${PROJECT_SOURCE_DIR}/benchmarks)
 add_subdirectory(packaging)
+
+option(TIERQ_PRECOMPILE_HEADERS "Precompile the headers of the libraries" OFF)
+if(TIERQ_PRECOMPILE_HEADERS)
+  include(cmake/precompiled_headers.cmake)
+endif()

@@ -2,7 +2,7 @@
 JOBS := $(shell scripts/count-jobs.sh)
 CTEST = ctest --parallel $(JOBS) --output-on-failure --no-tests=error --timeout $(TEST_TIMEOUT)
 
-# In seconds. It only ends a test that hangs. The sanitizers make the simulations about eight times slower.
+# In seconds. It only ends a test that hangs. The sanitizers make the simulations six to ten times slower.
 TEST_TIMEOUT := 600
 test-sanitize: TEST_TIMEOUT := 1800
 
@@ -71,8 +71,15 @@ build/%/build/bin/tierq:
 
 # The tests under AddressSanitizer and UndefinedBehaviorSanitizer. The two campaigns stand in for the long simulations of
 # the shipped scenarios, which would take a third of the time.
+#
+# CTest starts the longest tests first if it has their durations, so it gets those of the release build. A failed pointer
+# check raises SIGILL (see CMakePresets.json). For the allocation's whole stack in a report, run the test by itself.
+TEST_DURATIONS := Testing/Temporary/CTestCostData.txt
+
 test-sanitize: build-sanitize
-	UBSAN_OPTIONS=print_stacktrace=1 $(CTEST) --test-dir build-sanitize --label-exclude '^(scale|qos_scenario)$$'
+	if [ -f build/$(TEST_DURATIONS) ]; then install -D -m 644 build/$(TEST_DURATIONS) build-sanitize/$(TEST_DURATIONS); fi
+	ASAN_OPTIONS=handle_sigill=1:malloc_context_size=3 UBSAN_OPTIONS=print_stacktrace=1 \
+	  $(CTEST) --test-dir build-sanitize --label-exclude '^(scale|qos_scenario)$$'
 
 build-sanitize:
 	scripts/install-dependencies.sh build test

@@ -1,1 +1,1 @@
-tierq_add_test(share tierq_tierq_policy tierq_runtime_sim)
+tierq_add_test(share tierq_allocator tierq_tierq_policy tierq_runtime_sim)

@@ -1,1 +1,1 @@
-tierq_add_test(health tierq_campaign)
+tierq_add_test(health tierq_allocator tierq_campaign)

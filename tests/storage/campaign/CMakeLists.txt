@@ -12,7 +12,7 @@ target_link_libraries(tierq_campaign PUBLIC tierq_sim_cluster tierq_check tierq_
 
 find_package(CLI11 REQUIRED)
 add_library(fault_campaign_main OBJECT main.cpp)
-target_link_libraries(fault_campaign_main PUBLIC tierq_campaign CLI11::CLI11)
+target_link_libraries(fault_campaign_main PUBLIC tierq_allocator tierq_campaign CLI11::CLI11)
 add_executable(fault_campaign)
 target_link_libraries(fault_campaign PRIVATE fault_campaign_main)
 

@@ -1,5 +1,8 @@
 #include "storage/campaign/disk_inspector.h"
 
+#include <algorithm>
+#include <vector>
+
 #include "storage/store/key_location.h"
 #include "storage/store/record_store.h"
 #include "storage/store/shard_catalog.h"
@@ -35,8 +38,14 @@ ShardLocations DiskInspector::find_shards(const Bytes& key, const Record& record
   ShardId id{key, record.version, stripe};
   for (NodeId node = 0; node < cluster_.get_node_count(); ++node) {
     for (DiskId disk{node, 0}; disk.index < disk_count_; ++disk.index) {
+      // `read_shard` scans the tail of the log for every absent shard, so it is called only for those that may exist.
+      ShardCatalog catalog(get_storage(node), disk.index);
+      const std::vector<CatalogEntry> tail = catalog.scan_log_tail().value_or(std::vector<CatalogEntry>{});
       for (id.shard_index = 0; id.shard_index < record.layout.get_shard_count(); ++id.shard_index) {
-        if (read_shard(disk, id)) locations.push_back({id.shard_index, disk});
+        const bool may_exist = catalog.find_entry(id).value_or(std::nullopt) ||
+                               std::ranges::count(tail, id, &CatalogEntry::id) > 0 ||
+                               get_storage(node).get(catalog.make_data_key(id)).value_or(std::nullopt);
+        if (may_exist && read_shard(disk, id)) locations.push_back({id.shard_index, disk});
       }
     }
   }
