@@ -1,6 +1,6 @@
 tierq_add_module(tls tierq_runtime OpenSSL::SSL)
 
-# Debian has this library for amd64 only. Without it, TLS uses OpenSSL's AES-GCM.
+# Debian has this library for amd64 only. Without it, OpenSSL protects the records of TLS.
 find_library(IPSEC_MB_LIBRARY IPSec_MB)
 if(IPSEC_MB_LIBRARY)
   target_link_libraries(tierq_tls PRIVATE ${IPSEC_MB_LIBRARY})

@@ -6,7 +6,6 @@
 #include <array>
 
 #include "base/check.h"
-#include "runtime/tls/gcm_provider.h"
 
 namespace tierq {
 namespace {
@@ -19,9 +18,7 @@ Status make_load_error(std::string_view description, const std::string& file) {
 }  // namespace
 
 Result<TlsContext> load_tls_context(const TlsFiles& files) {
-  // The question mark makes the query a preference, so all other algorithms come from OpenSSL's own providers.
-  const std::string query = load_gcm_provider() ? fmt::format("?{}", kGcmProviderQuery) : "";
-  TlsContext context(SSL_CTX_new_ex(nullptr, query.c_str(), TLS_method()), &SSL_CTX_free);
+  TlsContext context(SSL_CTX_new(TLS_method()), &SSL_CTX_free);
   check_invariant(context != nullptr, "SSL_CTX_new failed");
   SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION);
   SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION);

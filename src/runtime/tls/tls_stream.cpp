@@ -43,7 +43,7 @@ const BIO_METHOD* TlsStream::get_bio_method() {
       TlsStream& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
       std::string_view& input = stream.input_;
       BIO_clear_retry_flags(bio);
-      if (stream.is_flooded_) return 0;
+      if (stream.record_guard_.is_flooded()) return 0;
       *read_size = input.copy(data, size);
       input.remove_prefix(*read_size);
       if (*read_size == 0) BIO_set_retry_read(bio);
@@ -57,20 +57,50 @@ const BIO_METHOD* TlsStream::get_bio_method() {
 }
 
 TlsStream::TlsStream(SSL_CTX& context, Bytes& output, std::uint64_t max_records_per_key)
-    : session_(SSL_new(&context), &SSL_free), output_(output), max_records_per_key_(max_records_per_key) {
+    : session_(SSL_new(&context), &SSL_free),
+      secrets_(std::make_unique<Secrets>()),
+      output_(output),
+      max_records_per_key_(max_records_per_key) {
   BIO* bio = BIO_new(get_bio_method());
   check_invariant(session_ != nullptr && bio != nullptr, "SSL_new or BIO_new failed");
   SSL_set_mode(session_.get(), SSL_MODE_RELEASE_BUFFERS);  // 34 KiB for each idle connection.
+  SSL_set_read_ahead(session_.get(), 0);
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(session_.get(), bio, bio);
-  record_guard_.watch_session(*session_, [](SSL& session) {
-    static_cast<TlsStream*>(BIO_get_data(SSL_get_rbio(&session)))->is_flooded_ = true;
-  });
+  SSL_set_msg_callback(session_.get(), &handle_message);
+  SSL_CTX_set_keylog_callback(&context, &store_secret);
+}
+
+TlsStream& TlsStream::get_stream(const SSL* session) {
+  return *static_cast<TlsStream*>(BIO_get_data(SSL_get_rbio(session)));
+}
+
+// A server sends its session tickets within the handshake, but already under its traffic secret.
+void TlsStream::handle_message(int is_sent, int /*version*/, int content_type, const void* /*data*/,
+                               std::size_t /*size*/, SSL* session, void* /*argument*/) {
+  if (content_type != SSL3_RT_HEADER) return;
+  TlsStream& stream = get_stream(session);
+  if (is_sent == 0) stream.record_guard_.count_record();
+  if (stream.secrets_) ++(is_sent != 0 ? stream.secrets_->send : stream.secrets_->receive).record_count;
+}
+
+// OpenSSL reports a secret when it installs the key. `line` is a label, the client's random value and the secret.
+void TlsStream::store_secret(const SSL* session, const char* line) {
+  const std::string_view text = line;
+  const bool is_of_server = text.starts_with("SERVER_TRAFFIC_SECRET_0 ");
+  Secrets* const secrets = get_stream(session).secrets_.get();
+  if (secrets == nullptr || (!is_of_server && !text.starts_with("CLIENT_TRAFFIC_SECRET_0 "))) return;
+  TrafficSecret& secret = is_of_server == (SSL_is_server(session) == 1) ? secrets->send : secrets->receive;
+  const std::size_t offset = text.rfind(' ') + 1;
+  secret.bytes.resize((text.size() - offset) / 2);
+  secret.record_count = 0;
+  check_invariant(OPENSSL_hexstr2buf_ex(secret.bytes.data(), secret.bytes.size(), nullptr, line + offset, '\0') == 1,
+                  "OpenSSL has reported a malformed traffic secret");
 }
 
 SSL_SESSION* TlsStream::create_key_session(SSL* session) {
-  const Bytes& key = static_cast<const TlsStream*>(BIO_get_data(SSL_get_rbio(session)))->shared_key_;
+  const Bytes& key = get_stream(session).shared_key_;
   SSL_SESSION* result = SSL_SESSION_new();
   check_invariant(
       result != nullptr &&
@@ -115,6 +145,7 @@ bool TlsStream::encrypt(std::initializer_list<std::string_view> parts) {
   const std::size_t capacity =
       output_.size() + remaining_size + (((remaining_size / kMaxRecordSize) + 2) * kMaxRecordOverhead);
   if (capacity > output_.capacity()) output_.reserve(capacity);
+  if (record_layer_) return record_layer_->encrypt(parts);
 
   std::array<char, kMaxRecordSize>
       record;  // NOLINT(cppcoreguidelines-pro-type-member-init): only `size` bytes are read.
@@ -148,11 +179,42 @@ bool TlsStream::write_records(std::string_view plaintext) {
 }
 
 void TlsStream::close_output() {
-  if (is_established_ && SSL_shutdown(session_.get()) < 0) ERR_clear_error();
+  if (record_layer_) {
+    record_layer_->close_output();
+  } else if (is_established_ && SSL_shutdown(session_.get()) < 0) {
+    ERR_clear_error();
+  }
+}
+
+// Without read-ahead, OpenSSL takes no byte that follows the handshake's last record.
+bool TlsStream::advance_handshake(std::string_view& input) {
+  input_ = input;
+  is_established_ = SSL_do_handshake(session_.get()) == 1;
+  input = std::exchange(input_, {});
+  if (!is_established_) return !record_guard_.is_flooded() && SSL_want_read(session_.get()) && input.empty();
+  const std::uint32_t suite = SSL_CIPHER_get_id(SSL_get_current_cipher(session_.get()));
+  if ((suite == TLS1_3_CK_AES_128_GCM_SHA256 || suite == TLS1_3_CK_AES_256_GCM_SHA384) && AesGcm::is_available())
+    start_record_layer();
+  secrets_.reset();
+  return true;
+}
+
+void TlsStream::start_record_layer() {
+  // A client may ask for fragments of 512 to 4,096 bytes: RFC 6066, section 4.
+  const unsigned code = SSL_SESSION_get_max_fragment_length(SSL_get_session(session_.get()));
+  const bool is_limited = code >= TLSEXT_max_fragment_length_512 && code <= TLSEXT_max_fragment_length_4096;
+  const TlsRecordLayer::Config config{.is_server = SSL_is_server(session_.get()) == 1,
+                                      .max_records_per_key = max_records_per_key_,
+                                      .max_fragment_size = is_limited ? 256U << code : kMaxRecordSize};
+  record_layer_.emplace(config, secrets_->send, secrets_->receive, output_, record_guard_);
+  session_.reset();
 }
 
 std::optional<std::size_t> TlsStream::decrypt(std::string_view& input, std::span<char> plaintext,
                                               std::size_t max_record_count) {
+  if (!is_established_ && !advance_handshake(input)) return std::nullopt;
+  if (record_layer_) return record_layer_->decrypt(input, plaintext, max_record_count);
+  if (!is_established_) return 0;
   if (is_closed_by_peer_) return std::nullopt;
   input_ = input;
   std::size_t total_size = 0;
@@ -166,22 +228,28 @@ std::optional<std::size_t> TlsStream::decrypt(std::string_view& input, std::span
       continue;
     }
     is_closed_by_peer_ = total_size > 0 && SSL_get_error(session_.get(), 0) == SSL_ERROR_ZERO_RETURN;
-    if (!is_closed_by_peer_ && (is_flooded_ || !SSL_want_read(session_.get()) || !input_.empty())) return std::nullopt;
-    break;  // During the handshake, `SSL_pending` can count bytes that `SSL_read_ex` does not return.
+    if (!is_closed_by_peer_ && (record_guard_.is_flooded() || !SSL_want_read(session_.get()) || !input_.empty()))
+      return std::nullopt;
+    break;
   }
   input = std::exchange(input_, {});
-  is_established_ = is_established_ || SSL_is_init_finished(session_.get()) != 0;
   return total_size;
 }
 
+bool TlsStream::has_buffered_input() const {
+  return record_layer_ ? record_layer_->has_buffered_input() : SSL_has_pending(session_.get()) == 1;
+}
+
 bool TlsStream::has_pending_result() const {
+  if (record_layer_) return record_layer_->has_pending_result();
   return is_closed_by_peer_ || (is_established_ && !SSL_want_read(session_.get()) && SSL_pending(session_.get()) > 0);
 }
 
 std::string TlsStream::get_error() const {
-  const auto verdict = SSL_get_verify_result(session_.get());
   const std::string reason = take_tls_error();
-  if (is_flooded_) return "the peer sends too many records without data";
+  if (record_guard_.is_flooded()) return "the peer sends too many records without data";
+  if (record_layer_) return record_layer_->get_error();
+  const auto verdict = SSL_get_verify_result(session_.get());
   return verdict == X509_V_OK || !shared_key_.empty() ? reason : X509_verify_cert_error_string(verdict);
 }
 

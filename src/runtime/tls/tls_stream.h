@@ -7,10 +7,12 @@
 
 #include "runtime/tls/tls_context.h"
 #include "runtime/tls/tls_record_guard.h"
+#include "runtime/tls/tls_record_layer.h"
 
 namespace tierq {
 
-// One end of a TLS session, without I/O. After a failure, only `get_error` may be called.
+// One end of a TLS session, without I/O. After a failure, only `get_error` may be called. OpenSSL runs the handshake.
+// `TlsRecordLayer` then takes over if it supports the cipher suite, and OpenSSL's session is freed.
 class TlsStream {
  public:
   // RFC 8446, section 5.5, allows 2^24.5 records under one AES-GCM key, and OpenSSL does not count them.
@@ -49,26 +51,39 @@ class TlsStream {
   [[nodiscard]] bool has_pending_result() const;
 
   // Whether the session holds bytes of a record, which may be incomplete.
-  [[nodiscard]] bool has_buffered_input() const { return SSL_has_pending(session_.get()) == 1; }
+  [[nodiscard]] bool has_buffered_input() const;
 
   [[nodiscard]] std::string get_error() const;
 
  private:
   static const BIO_METHOD* get_bio_method();
+  static TlsStream& get_stream(const SSL* session);
   static SSL_SESSION* create_key_session(SSL* session);
+  static void handle_message(int is_sent, int version, int content_type, const void* data, std::size_t size,
+                             SSL* session, void* argument);
+  static void store_secret(const SSL* session, const char* line);
 
+  // Returns false on a failure.
+  bool advance_handshake(std::string_view& input);
+  void start_record_layer();
   bool write_records(std::string_view plaintext);
 
+  struct Secrets {
+    TrafficSecret send;
+    TrafficSecret receive;
+  };
+
   TlsRecordGuard record_guard_;
-  std::unique_ptr<SSL, decltype(&SSL_free)> session_;
+  std::unique_ptr<SSL, decltype(&SSL_free)> session_;  // Null once `record_layer_` is set.
+  std::unique_ptr<Secrets> secrets_;                   // During the handshake.
   Bytes& output_;
   std::string_view input_;  // During `decrypt`.
   Bytes shared_key_;
   std::uint64_t max_records_per_key_;
   std::uint64_t record_count_ = 0;  // Sent under the current key.
   bool is_established_ = false;
-  bool is_flooded_ = false;
   bool is_closed_by_peer_ = false;
+  std::optional<TlsRecordLayer> record_layer_;
 };
 
 }  // namespace tierq
