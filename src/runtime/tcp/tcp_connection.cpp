@@ -28,6 +28,9 @@ constexpr std::size_t kMaxDeferredSize = 32 * kKiB;
 // The round-trip time is read after this many sends, and more often on a new connection.
 constexpr std::uint64_t kRoundTripSamplePeriod = 1024;
 
+// Half of Linux's shortest timeout for a delayed ACK, because input arrives before it is read.
+constexpr Duration kMinDelayedAckAge = 20ms;
+
 // Keeps a send within IOV_MAX. So many payloads fill a socket's buffer anyway.
 constexpr std::size_t kMaxPayloadCount = 128;
 
@@ -280,7 +283,14 @@ void TcpConnection::record_send() {
   if (std::has_single_bit(send_count_) || send_count_ % kRoundTripSamplePeriod == 0) {
     round_trip_time_ = read_min_round_trip_time(get_descriptor());
   }
-  network_.pacer_.record_send(round_trip_time_, read_boot_clock());
+  const TimePoint now = read_boot_clock();
+  network_.pacer_.record_send(round_trip_time_, now);
+  // Once a delayed ACK has timed out, Linux acknowledges the next input at once, in a packet of its own, although a
+  // reply or the next call usually follows. See journal/2382-bare-acknowledgements.md.
+  if (std::exchange(unanswered_input_time_, kNever) <= now - kMinDelayedAckAge) {
+    const int value = 0;
+    setsockopt(get_descriptor(), IPPROTO_TCP, TCP_QUICKACK, &value, sizeof(value));
+  }
 }
 
 void TcpConnection::send_output() {
@@ -325,6 +335,7 @@ void TcpConnection::handle_events(std::uint32_t events) {
       if (size == 0 || errno != EAGAIN) fail_connection();
       return;
     }
+    if (unanswered_input_time_ == kNever) unanswered_input_time_ = get_loop().get_clock().read_time();
     // A short read has emptied the socket. Epoll is level-triggered, so later input is reported again.
     if (!consume_input({buffer.data(), static_cast<std::size_t>(size)}) || std::cmp_less(size, read_size)) return;
   }

@@ -99,7 +99,8 @@ class TcpConnection final : public Connection, private EventSource {
   std::size_t sent_size_ = 0;      // The prefix of `output_` that the kernel has taken.
   std::uint64_t send_count_ = 0;
   Duration round_trip_time_{};
-  Timer send_timer_;  // Pending while the pacer defers `output_`.
+  TimePoint unanswered_input_time_ = kNever;  // Of the first input after the last send.
+  Timer send_timer_;                          // Pending while the pacer defers `output_`.
 
   // The next send is not deferred. A server answers input at once, so that a call waits for its client's pacer only.
   bool is_send_due_ = false;

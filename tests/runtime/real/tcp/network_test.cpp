@@ -82,6 +82,30 @@ TEST_P(NetworkTest, DeliversFramesOfAllSizesInOrder) {
   EXPECT_TRUE(server.frames == expected);
 }
 
+// The option is 0 while the kernel delays acknowledgements, so that data can carry them.
+TEST_P(NetworkTest, DelaysAcknowledgementsAgainAfterALateReply) {
+  boost::asio::ip::tcp::socket client = connect_raw_socket();
+  RecordingHandler& server = wait_for_accept();
+  const auto is_server_socket = [&](int descriptor) {
+    Endpoint peer;
+    auto size = static_cast<socklen_t>(peer.capacity());
+    return getpeername(descriptor, peer.data(), &size) == 0 && peer == client.local_endpoint();
+  };
+  int descriptor = 0;
+  while (!is_server_socket(descriptor)) ASSERT_LT(++descriptor, 1024);
+
+  boost::asio::write(client, boost::asio::buffer("\1\0\0\0x", 5));
+  run_until([&] { return !server.frames.empty(); });
+  runtime.run_task(sleep_for(runtime, 100ms));
+  server.connection->send_frame("reply");
+  run_until([&] { return server.connection->get_send_backlog() == 0; });
+
+  int is_quick = 1;
+  socklen_t size = sizeof(is_quick);
+  ASSERT_EQ(getsockopt(descriptor, IPPROTO_TCP, TCP_QUICKACK, &is_quick, &size), 0);
+  EXPECT_EQ(is_quick, 0);
+}
+
 // The parameter also tells whether the connection is encrypted.
 class PayloadTest : public NetworkTest {
  protected:
