@@ -105,6 +105,53 @@ TEST_F(ReadConditionTest, AFileThatChangesDuringItsPutIsNewerThanTheObject) {
               testing::Optional(testing::Lt(change_time)));
 }
 
+// Further syncs upload the changed file before the slow one puts the old content back.
+TEST_F(ReadConditionTest, AFileThatChangesDuringItsPutIsNewerThanTheObjectAfterOverlappingWrites) {
+  for (const bool is_multipart : {false, true}) {
+    run_call({"PUT", "/bucket/key", "first"});
+    std::vector<std::string> dates = {run_call({"HEAD", "/bucket/key"}).fields["last-modified"]};
+    const std::string upload = simulator.run_task(create_upload("/bucket/key"));
+    const std::string etag = run_call({"PUT", get_part_target(upload, 1), "old"}).fields["etag"];
+    TaskScope calls;
+    if (!is_multipart) calls.spawn(send_slow_put(*this, "old", 20s));
+    simulator.run_for(5s);
+    const WallTime change_time = runtime.get_wall_time();
+    for (int index = 0; index < 3; ++index) {
+      simulator.run_for(3s);
+      if (index == 2) run_call({"DELETE", "/bucket/key"});
+      run_call({"PUT", "/bucket/key", "new"});
+      dates.push_back(run_call({"HEAD", "/bucket/key"}).fields["last-modified"]);
+    }
+    simulator.run_for(10s);
+    if (is_multipart) run_call({"POST", upload, make_completion_body({{1, etag}})});
+    Reply reply = run_call({"GET", "/bucket/key"});
+    ASSERT_EQ(reply.body, "old");
+    EXPECT_THAT(http::parse_date(reply.fields["last-modified"]), testing::Optional(testing::Lt(change_time)));
+    EXPECT_THAT(reply.fields, testing::Each(testing::Key(testing::Not(testing::StartsWith("x-tierq")))));
+    for (const std::string& date : dates)
+      EXPECT_EQ(get_outcome({"GET", "/bucket/key", "", {{"if-modified-since", date}}}), "200") << date;
+  }
+}
+
+// There are more versions than a record remembers dates.
+TEST_F(ReadConditionTest, PutsThatStartAndEndInAnyOrderNeverShareADate) {
+  constexpr int kPutCount = 40;
+  TaskScope calls;
+  const auto send_late_put = [&](Duration start_delay, Duration end_delay) -> Task<> {
+    co_await sleep_for(runtime, start_delay);
+    co_await send_slow_put(*this, "data", end_delay - start_delay);
+  };
+  for (int index = 0; index < kPutCount; ++index)
+    calls.spawn(send_late_put(1s * runtime.get_random().draw_below((3 * index) + 1), 3s * (index + 1)));
+  simulator.run_for(1s);
+  std::set<std::string> dates;
+  for (int index = 0; index < kPutCount; ++index) {
+    simulator.run_for(3s);
+    dates.insert(run_call({"HEAD", "/bucket/key"}).fields["last-modified"]);
+  }
+  EXPECT_EQ(dates.size(), kPutCount);
+}
+
 TEST_F(ReadConditionTest, PutsThatStartTogetherAndEndApartHaveDifferentDates) {
   for (const std::size_t size : {std::size_t{3}, 2 * kStripeSize}) {
     simulator.run_for(5s);
