@@ -24,3 +24,4 @@ A write that starts before the finalization and ends after it can share its date
 
 ## Tests
 `ReadConditionTest.AFileThatChanges*AfterOverlappingWrites`, `.PutsThatStartAndEndInAnyOrderNeverShareADate`, and `test_a_sync_uploads_*`, which was an expected failure.
+`ClientExpectationTest.AMultipartObjectHasTheDateOfItsUpload*` required the later date, which is the bug. It now requires the upload's date, and that the replaced version's date does not validate the object.
