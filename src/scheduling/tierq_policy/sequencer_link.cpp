@@ -5,15 +5,21 @@
 namespace tierq {
 namespace {
 
-// All gateways together send a sequencer at most one report in this time.
+// All gateways together send a sequencer at most one report in this time, which its thread can sustain.
 constexpr Duration kSequencerReportInterval = 40us;
+
+// They also send it at most this many per I/O time, so the reports stay a small part of the calls on slow disks.
+constexpr int kReportsPerIoTime = 12;
 
 // Urgent reports may run this many reports ahead of a gateway's part of that rate. The others then wait.
 constexpr int kReportBurstCount = 4;
 
-// Without a reply for this long, a gateway goes on at its shares. It is half of the shortest latency allowance, and far
-// below the margin of a window.
-constexpr Duration kSilenceTimeout = 50ms;
+// Without a reply for half of the latency allowance, a gateway goes on at its shares. The bounds are half of the
+// shortest allowance, and a third of the margin of a window.
+constexpr Duration kMinSilenceTimeout = 50ms;
+constexpr Duration kMaxSilenceTimeout = 100ms;
+
+constexpr int kRoundTripSmoothing = 8;
 
 // The interval of an idle gateway's reports. A member that answers pings but no report for this long is passed over.
 constexpr Duration kIdleInterval = 250ms;
@@ -33,17 +39,31 @@ SequencerLink::SequencerLink(share::GatewayId gateway, GroupId group, MapClient&
   schedule_report();
 }
 
-Duration SequencerLink::get_budget_interval() const { return kSequencerReportInterval * window_.cluster.client_count; }
-
-Duration SequencerLink::get_min_interval() const {
-  return std::clamp<Duration>(maps_.get_map().disk_profile.io_time / 2, 1ms, kSilenceTimeout / 10);
+Duration SequencerLink::get_base_timeout() const {
+  return std::min(qos::get_latency_allowance(maps_.get_map().disk_profile.io_time) / 2, kMaxSilenceTimeout);
 }
 
-Duration SequencerLink::get_silence_timeout() const { return kSilenceTimeout + (2 * round_trip_time_); }
+Duration SequencerLink::get_budget_interval() const {
+  const std::uint32_t count = window_.cluster.client_count;
+  return std::max(kSequencerReportInterval * count,
+                  std::min(maps_.get_map().disk_profile.io_time * count / kReportsPerIoTime, get_base_timeout()));
+}
+
+Duration SequencerLink::get_min_interval() const {
+  return std::clamp<Duration>(maps_.get_map().disk_profile.io_time / 2, 1ms, kMinSilenceTimeout / 10);
+}
+
+Duration SequencerLink::get_silence_timeout() const {
+  return get_base_timeout() + (2 * round_trip_time_) + (4 * round_trip_deviation_);
+}
 
 Duration SequencerLink::get_max_interval() const {
   const bool is_idle = !client_.has_changes() && client_.get_queued_count() == 0 && window_.get_in_flight() == Cost{};
-  return is_idle ? kIdleInterval : std::min(10 * std::max(get_min_interval(), get_budget_interval()), kSilenceTimeout);
+  if (is_idle) return kIdleInterval;
+  // While nothing waits, a report only updates the tenants' accounts.
+  const bool is_contended = client_.get_queued_count() > 0 || client_.is_congested();
+  return std::min(10 * std::max(get_min_interval(), get_budget_interval()),
+                  is_contended ? get_base_timeout() : kIdleInterval);
 }
 
 // The first members of a group vote on its claims, so the last ones come first here.
@@ -57,8 +77,8 @@ void SequencerLink::schedule_report() {
   if (unanswered_time_ != kNever) {
     time = std::min(time, unanswered_time_ + (2 * round_trip_time_));
     // The reports of a long silence carry every active tenant.
-    interval =
-        std::max({interval, get_budget_interval(), std::min((report_time_ - unanswered_time_) / 16, kSilenceTimeout)});
+    interval = std::max(
+        {interval, get_budget_interval(), std::min((report_time_ - unanswered_time_) / 16, get_base_timeout())});
   } else if (budget_time_ > runtime_.now()) {
     time = std::max(time, budget_time_ - ((is_urgent_ ? kReportBurstCount : 0) * get_budget_interval()));
   }
@@ -73,7 +93,7 @@ void SequencerLink::report_arrival(TenantId tenant, bool is_first_of_class) {
 
 void SequencerLink::select_member(TimePoint now) {
   const bool should_probe = now >= probe_time_;
-  if (should_probe) probe_time_ = now + kSilenceTimeout;
+  if (should_probe) probe_time_ = now + get_silence_timeout();
   std::size_t rank = 0;
   for (; rank < kGroupSize; ++rank) {
     if (!maps_.get_node_peer(get_member(rank)).check_responsive(get_silence_timeout())) continue;
@@ -116,7 +136,9 @@ Task<> SequencerLink::exchange_report(NodeId node, share::ReportFlows request) {
       co_await rpc::call(maps_.get_node_peer(node), std::move(request), send_time + (2 * kIdleInterval));
   if (!reply.ok() || node != sequencer_) co_return;
   const TimePoint now = runtime_.now();
-  round_trip_time_ += (std::min(now - send_time, get_silence_timeout()) - round_trip_time_) / 8;
+  const Duration error = std::min(now - send_time, get_base_timeout() + (2 * round_trip_time_)) - round_trip_time_;
+  round_trip_time_ += error / kRoundTripSmoothing;
+  round_trip_deviation_ += (std::chrono::abs(error) - round_trip_deviation_) / kRoundTripSmoothing;
   for (std::size_t rank = 0; rank < kGroupSize; ++rank) {
     if (get_member(rank) == node) unanswered_times_[rank] = kNever;
   }

@@ -31,6 +31,7 @@ class SequencerLink {
   void report_arrival(TenantId tenant, bool is_first_of_class = false);
 
  private:
+  [[nodiscard]] Duration get_base_timeout() const;
   [[nodiscard]] Duration get_budget_interval() const;
   [[nodiscard]] Duration get_min_interval() const;
   [[nodiscard]] Duration get_silence_timeout() const;
@@ -59,6 +60,7 @@ class SequencerLink {
   TimePoint probe_time_ = TimePoint::min();
   TimePoint timer_expiry_ = kNever;
   Duration round_trip_time_{};
+  Duration round_trip_deviation_{};
   Timer timer_;
   TaskScope tasks_;
 };

@@ -1,2 +1,2 @@
-tierq_add_test(qos_scenario tierq_registry tierq_bench tierq_check promise_expectations)
+tierq_add_test(qos_scenario tierq_registry tierq_bench tierq_check tierq_report promise_expectations)
 target_compile_definitions(qos_scenario_test PRIVATE SCENARIO_DIRECTORY="${PROJECT_SOURCE_DIR}/scenarios")
