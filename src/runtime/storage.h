@@ -78,6 +78,10 @@ class Storage {
   // Whether `get` would find a small value of `key`, or its absence, without waiting for a device. A `read` caches it.
   virtual bool is_cached(std::string_view key) = 0;
 
+  // A shortcut for `get` that allocates nothing. Returns no value unless `key` is present and in the storage's own
+  // memory. The view is valid until the next call of any method.
+  virtual std::optional<std::string_view> find_cached_value(std::string_view /*key*/) { return std::nullopt; }
+
   // Visits the keys in [begin, end) in bytewise order.
   virtual Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) = 0;
 

@@ -246,6 +246,10 @@ class RocksStorage final : public Storage, private EventSource {
     return status.ok() || status.IsNotFound();
   }
 
+  std::optional<std::string_view> find_cached_value(std::string_view key) override {
+    return rows_.find_row(key).value_or(RowCache::Row{}).value;
+  }
+
   Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
     if (begin >= end) return absl::OkStatus();
     const rocksdb::Slice upper_bound(end);

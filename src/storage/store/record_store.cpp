@@ -22,6 +22,9 @@ Bytes make_confirmation_key(MembershipInterval membership_interval, std::string_
 // Bounds the records that a scan visits, including those of other groups, as a multiple of the page's size.
 constexpr std::size_t kMaxVisitFactor = 8;
 
+// A record, its listing, its dirty key, three counters and the count of writes.
+constexpr std::size_t kTypicalMutationCount = 7;
+
 constexpr std::size_t kMaxMigrationBatchSize = 4096;
 constexpr std::size_t kMaxMigratedConfirmationCount = 256;
 
@@ -313,6 +316,7 @@ void RecordStore::stage_record(Batch& batch, MembershipInterval membership_inter
 
 void RecordStore::stage_value(Batch& batch, MembershipInterval membership_interval, std::string_view key,
                               const Record& record) const {
+  if (batch.is_empty()) batch.writes_.mutations.reserve(kTypicalMutationCount);
   if (is_format4_enabled_ || !record.is_confirmed) {
     batch.writes_.put(make_record_key(membership_interval, key), encode_record(record));
     return;

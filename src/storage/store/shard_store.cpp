@@ -118,6 +118,23 @@ Result<bool> ShardStore::contains_shard(const ShardId& id) {
   return entry && !entry->is_suspect;
 }
 
+std::optional<ShardView> ShardStore::find_cached_shard(const ShardId& id) {
+  const Bytes key = catalog_.make_catalog_key(id);
+  const std::optional<std::string_view> value = storage_.find_cached_value(key);
+  if (!value || pending_changes_.contains(key)) return std::nullopt;
+  const std::optional<LogAddress> address = ShardCatalog::parse_entry({}, *value).address;
+  std::optional<Result<ShardView>> shard =
+      address ? read_cached_entry(id, *address, /*verify_data=*/false) : std::nullopt;
+  return shard && shard->ok() ? std::optional(std::move(**shard)) : std::nullopt;
+}
+
+std::optional<Result<ShardView>> ShardStore::read_cached_entry(const ShardId& id, LogAddress address,
+                                                               bool verify_data) const {
+  auto cached = get_volume().find_cached_range(make_segment_name(address.segment), address.offset, address.size);
+  if (!cached) return std::nullopt;
+  return parse_log_entry(binding_.volume_id, address, id, std::move(*cached), verify_data);
+}
+
 void ShardStore::start_read(const ShardId& id, ShardReadMode mode, ReadCallback on_read) {
   const Bytes key = catalog_.make_catalog_key(id);
   if (const auto change = pending_changes_.find(key); change != pending_changes_.end()) {
@@ -169,8 +186,8 @@ void ShardStore::read_data(const CatalogEntry& entry, ShardReadMode mode, ReadCa
                       std::move(on_read));
     return;
   }
-  if (auto cached = get_volume().find_cached_range(make_segment_name(address.segment), address.offset, address.size)) {
-    on_read(parse_log_entry(binding_.volume_id, address, entry.id, std::move(*cached), verify_data));
+  if (std::optional<Result<ShardView>> shard = read_cached_entry(entry.id, address, verify_data)) {
+    on_read(std::move(*shard));
     return;
   }
   jobs_.submit_read([volume_id = binding_.volume_id, address, id = entry.id, verify_data](

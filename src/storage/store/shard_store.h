@@ -40,6 +40,9 @@ class ShardStore {
   // otherwise from the event loop.
   void start_read(const ShardId& id, ShardReadMode mode, ReadCallback on_read);
 
+  // A shortcut for a `start_read` with `kUnverified`. Returns no value unless that would succeed without a device.
+  std::optional<ShardView> find_cached_shard(const ShardId& id);
+
   // Replaces a shard of the same id. Writes that start together share a sync. Fails with kOutOfRange on a full volume.
   void start_write(CatalogEntry entry, Shard shard, WriteCallback on_durable);
 
@@ -107,6 +110,7 @@ class ShardStore {
   void finish_formatting(const Superblock& superblock);
   void read_entry(const CatalogEntry& entry, ShardReadMode mode, ReadCallback on_read);
   void read_data(const CatalogEntry& entry, ShardReadMode mode, ReadCallback on_read);
+  std::optional<Result<ShardView>> read_cached_entry(const ShardId& id, LogAddress address, bool verify_data) const;
   void index_entry(const LogEntry& appended);
 
   // Replaces `released`, if set, by `entry`. No `entry` erases the shard.

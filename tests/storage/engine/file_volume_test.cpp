@@ -24,8 +24,9 @@ class FileVolumeTest : public testing::Test {
     store_.reset();
     storage_.reset();
     std::filesystem::create_directories(get_disk_path());
-    storage_ =
-        open_rocks_storage(runtime_, directory_.get_path() / index_name, {}, nullptr, {{{get_disk_path()}}}).value();
+    storage_ = open_rocks_storage(runtime_, directory_.get_path() / index_name, {}, nullptr,
+                                  {.volumes = {{get_disk_path()}}, .rows = {.read_spaces = "C", .written_spaces = "C"}})
+                   .value();
     LogState state = inspect_volume(storage_->get_volume(0)).value();
     state.binding = ShardCatalog(*storage_, 0).load_binding().value().value_or(VolumeBinding{});
     if (state.superblock) ASSERT_TRUE(runtime_.run_task(recover_log(runtime_, *storage_, 0, state)).ok());
@@ -107,6 +108,24 @@ TEST_F(FileVolumeTest, ErasureFreesItsBlocksAndANewIndexOmitsIt) {
   open_store("new-index");
   EXPECT_TRUE(absl::IsNotFound(read_shard(1, /*verify_data=*/true).status()));
   EXPECT_TRUE(read_shard(2, /*verify_data=*/true).ok());
+}
+
+TEST_F(FileVolumeTest, ShortcutFindsOnlyAnIntactShardThatIsNotErased) {
+  open_store();
+  for (std::uint64_t number = 0; number < 3; ++number) write_shard(number, "data" + std::to_string(number));
+  EXPECT_TRUE(await_result<Status>([&](const auto& callback) { storage_->write({}, callback); }).ok());
+  const auto find_data = [&](std::uint64_t number) {
+    return Bytes(store_->find_cached_shard(make_id(number)).value_or(ShardView{}).data.bytes);
+  };
+  EXPECT_EQ(find_data(1), "data1");
+  EXPECT_EQ(find_data(3), "");
+  store_->erase_shard(make_id(1));
+  EXPECT_EQ(find_data(1), "");
+  EXPECT_TRUE(await_result<Status>([&](const auto& callback) { storage_->write({}, callback); }).ok());
+  EXPECT_EQ(find_data(1), "");
+  EXPECT_EQ(find_data(0), "data0");
+  EXPECT_TRUE(storage_->get_volume(0).open_file(make_segment_name(1)).value()->punch_hole(0, 1).ok());
+  EXPECT_EQ(find_data(0), "");
 }
 
 TEST_F(FileVolumeTest, BlockedVolumeDelaysNoOther) {

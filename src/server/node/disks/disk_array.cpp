@@ -180,6 +180,12 @@ void DiskArray::load_shard(std::uint8_t disk_index, const ShardId& id, ShardRead
     for (ReadCallback& callback : callbacks) callback(io_status, receipt);
     return;
   }
+  if (auto cached = mode == ShardReadMode::kUnverified ? get_shards(disk_index).find_cached_shard(id) : std::nullopt) {
+    on_complete();
+    const Result<ShardView> shard(std::move(*cached));
+    for (ReadCallback& callback : callbacks) callback(shard, receipt);
+    return;
+  }
   ++units_[disk_index].loading_count;
   const std::uint64_t load_id = next_load_id_++;
   loads_.emplace(load_id, Load{storage_.get_device().get_clock(), receipt, std::move(callbacks), disk_index,

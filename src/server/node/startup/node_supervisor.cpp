@@ -18,6 +18,9 @@ class DetachableStorage final : public Storage {
                   });
   }
   bool is_cached(std::string_view key) override { return storage_.is_cached(key); }
+  std::optional<std::string_view> find_cached_value(std::string_view key) override {
+    return storage_.find_cached_value(key);
+  }
   Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override {
     return storage_.scan(begin, end, visitor);
   }
