@@ -64,7 +64,6 @@ class IsolationTest(TmpfsTest):
         self.assertEqual(cluster.read_log("controller-0")[log_size:].count("is down"), 0, "nodes marked down")
         self.assert_no_failures([sample for sample in loads[0].samples if sample.status != 200])
 
-    @expect_failure
     def test_a_hot_key_keeps_its_goodput_past_the_collection_delay(self):
         client = self.start_cluster(node={"disks_per_node": 12}, gateway={"threads": 8}).add_tenant()
         start_time = time.monotonic()
