@@ -28,7 +28,7 @@ NodeServices::NodeServices(Environment environment, const Policy& policy)
              memberships_,        unconfirmed_records_, fences_},
       collector_(state_),
       shard_service_(state_, collector_, environment_.server),
-      record_service_(state_, shard_service_, environment_.tenants, environment_.server),
+      record_service_(state_, shard_service_, collector_, environment_.tenants, environment_.server),
       share_server_(environment_.config.id, environment_.maps, environment_.tenants, environment_.raises,
                     environment_.storage, environment_.server,
                     [this](GroupId group) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <bitset>
 #include <vector>
 
@@ -28,6 +29,7 @@ class CommitRound {
   Task<std::vector<NodeId>> find_missing_members(TimePoint deadline);
 
   [[nodiscard]] Votes get_votes() const { return votes_; }
+  [[nodiscard]] const std::array<NodeId, kGroupSize>& get_nodes() const { return nodes_; }
 
   // The highest `CommitRecord::Reply::later_version`.
   [[nodiscard]] Version get_later_version() const { return later_version_; }

@@ -98,6 +98,14 @@ struct ReadRecord {
   bool accepts_joining = false;  // With `fence`. See `Reply::is_joining`.
 };
 
+// The shards that a committed record has made garbage.
+struct ReplacedShards {
+  Version version;
+  std::uint32_t stripe_count = 1;
+  ShardLocations locations;
+  bool needs_search = false;  // For all shards below the committed record on those disks.
+};
+
 // Fails with kOutOfRange if the member has too little free space.
 struct CommitRecord {
   static constexpr MessageType kType = MessageType::kCommitRecord;
@@ -132,6 +140,10 @@ struct CommitRecord {
 
   // The write-back is of a record from an old volume. It may be outdated, and is checked like a first commit.
   bool is_import = false;
+
+  // Set only by the writer of `record`, when it confirms it or deletes a tail stripe. The node releases those on its
+  // disks even if it does not vote, and takes a confirmed tombstone as a `Deletion`.
+  std::optional<ReplacedShards> replaced_shards;
 };
 
 enum class MemberState : std::uint8_t {
@@ -180,6 +192,13 @@ struct Release {
   std::optional<KnownShard> shard;
 };
 
+// `version` of `key` has replaced `shards`, of which `location` is one.
+inline Release make_release(const Bytes& key, Version version, const ReplacedShards& shards, ShardLocation location) {
+  Release release{key, version, location.disk.index};
+  if (!shards.needs_search) release.shard = {shards.version, location.shard_index, 0, shards.stripe_count};
+  return release;
+}
+
 // A read quorum holds the tombstone `version` of `key`, so listings no longer need it.
 struct Deletion {
   Bytes key;
@@ -192,7 +211,8 @@ struct Confirmation {
   Version version;
 };
 
-// What a gateway's recent writes mean for one node. A lost notice only postpones its work until the next sweep.
+// What a gateway's recent writes mean for one node beyond their commits. A lost notice only postpones its work until
+// the next sweep.
 struct WriteNotice {
   static constexpr MessageType kType = MessageType::kWriteNotice;
   using Reply = EmptyReply;

@@ -24,28 +24,31 @@ constexpr std::uint64_t kSearchInterval = 16;
 
 }  // namespace
 
-void NoticeSender::release_shards(const Bytes& key, const Record& record, const Record& previous) {
+ReplacedShards list_replaced_shards(const ClusterMap& map, std::string_view key, const Record& record,
+                                    const Record& previous) {
   const Version version = record.version;
-  const std::uint32_t stripe_count = previous.layout.get_stripe_count();
+  ReplacedShards shards{previous.version, previous.layout.get_stripe_count(), previous.locations};
   // A search erases all lower versions, which need not be garbage if `record` is conditional or discarded.
-  const bool needs_search =
-      !record.position && previous.version != version && (stripe_count > 1 || version.counter % kSearchInterval == 0);
-  const ClusterMap& map = maps_.get_map();
-  const auto add_release = [&](ShardLocation location) {
-    if (!map.is_disk_up(location.disk)) return;
-    std::vector<Release>& releases = schedule_notice(location.disk.node).releases;
-    if (releases.size() >= kMaxReleaseCount) return;
-    releases.push_back({key, version, location.disk.index});
-    if (!needs_search) releases.back().shard = {previous.version, location.shard_index, 0, stripe_count};
-  };
-  std::ranges::for_each(previous.locations, add_release);
-  if (!previous.exists) return;
+  shards.needs_search = !record.position && previous.version != version &&
+                        (shards.stripe_count > 1 || version.counter % kSearchInterval == 0);
+  if (!previous.exists) return shards;
 
   // Repair and rebalancing give shards to members that the record does not list.
   const KeyLocation key_location(key, map.groups.size());
   for (std::uint8_t index = 0; index < previous.layout.get_shard_count(); ++index) {
     const ShardLocation member{index, key_location.get_member(map, index)};
-    if (std::ranges::find(previous.locations, member) == previous.locations.end()) add_release(member);
+    if (std::ranges::find(previous.locations, member) == previous.locations.end()) shards.locations.push_back(member);
+  }
+  return shards;
+}
+
+void NoticeSender::release_shards(const Bytes& key, Version version, const ReplacedShards& shards,
+                                  std::span<const NodeId> informed_nodes) {
+  for (const ShardLocation location : shards.locations) {
+    if (!maps_.get_map().is_disk_up(location.disk) || std::ranges::count(informed_nodes, location.disk.node) > 0)
+      continue;
+    std::vector<Release>& releases = schedule_notice(location.disk.node).releases;
+    if (releases.size() < kMaxReleaseCount) releases.push_back(make_release(key, version, shards, location));
   }
 }
 

@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include <map>
+#include <span>
 
 #include "base/task.h"
 #include "control/client/map_client.h"
@@ -11,14 +12,19 @@
 
 namespace tierq {
 
+// The shards of `previous`, which `record` replaces. If both have one version, it is discarded, and only its shards
+// are garbage.
+ReplacedShards list_replaced_shards(const ClusterMap& map, std::string_view key, const Record& record,
+                                    const Record& previous);
+
 // Batches the write notices for each node, and sends them after the writes have been acknowledged.
 class NoticeSender {
  public:
   explicit NoticeSender(MapClient& maps) : maps_(maps), runtime_(maps.get_client().get_runtime()) {}
 
-  // Tells the holders of the shards of `previous` that `record` has replaced it. If both have one version, it is
-  // discarded, and only its shards are released. Releases may be dropped.
-  void release_shards(const Bytes& key, const Record& record, const Record& previous);
+  // Tells the holders of `shards`, except `informed_nodes`, that `version` has replaced them. Releases may be dropped.
+  void release_shards(const Bytes& key, Version version, const ReplacedShards& shards,
+                      std::span<const NodeId> informed_nodes = {});
 
   // Tells the members that a commit quorum holds `record`. The notices may be dropped.
   void confirm_commit(const Bytes& key, const Record& record);

@@ -82,12 +82,17 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
   const bool is_object = !is_tail_stripe_key(key) && !is_consensus_record(key, record);
   CommitRecord request{.key = key, .record = record, .needs_confirmation = !is_tail_stripe_key(key)};
   if (fence != nullptr) request.known_version = fence->ballot;
+  const ReplacedShards replaced_shards = list_replaced_shards(maps_.get_map(), key, record, previous);
+  const bool informs_members = maps_.get_map().is_upgrade_finalized();  // A node of 0.7.0 needs a notice.
+  // The shards of a tail stripe are garbage even before its tombstone is committed.
+  if (informs_members && is_tail_stripe_key(key) && !record.exists) request.replaced_shards = replaced_shards;
   Commit commit{std::move(request), record, deadline, restore_shards, cancellation, precondition, fence};
   // A holder could otherwise not tell an acknowledged write from an interrupted one once the others are rolled back.
   commit.is_confirmation_next = is_object && !record.is_confirmed;
   Status status = co_await run_rounds(commit);
   const bool is_committed = status.ok();
   if (is_committed && commit.is_confirmation_next) {
+    if (informs_members) commit.request.replaced_shards = replaced_shards;
     commit.request.record.is_confirmed = true;
     commit.request.needs_confirmation = false;
     commit.cancellation = nullptr;
@@ -99,13 +104,18 @@ Task<Status> RecordWriter::commit_record(const Bytes& key, const Record& record,
     status = co_await run_rounds(commit);
   }
   const GroupId group = KeyLocation(key, maps_.get_map().groups.size()).get_group();
+  const bool are_members_informed = status.ok() && commit.request.replaced_shards;
+  if (is_committed) {
+    notices_.release_shards(key, record.version, replaced_shards,
+                            are_members_informed ? commit.round->get_nodes() : std::span<const NodeId>());
+  }
   if (commit.round) tasks_.spawn(watch_remaining_members(std::move(commit.round), group));
   if (!is_committed) co_return status;
-  notices_.release_shards(key, record, previous);
   if (record.position) notices_.confirm_proposal(key, record.version);
   // A node of 0.6.0 ignores the confirmation in a record.
   const bool needs_notice = !is_object || !status.ok() || !maps_.get_map().has_format4();
-  if (!is_tail_stripe_key(key) && (needs_notice || !record.exists)) notices_.confirm_commit(key, record);
+  if (!is_tail_stripe_key(key) && (needs_notice || (!record.exists && !are_members_informed)))
+    notices_.confirm_commit(key, record);
   co_return status;
 }
 

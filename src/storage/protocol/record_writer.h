@@ -42,7 +42,9 @@ class RecordWriter {
                              const CommitPrecondition* precondition = nullptr, const Fence* fence = nullptr);
 
   // Frees the shards of `record`, which must never be committed, and no others.
-  void discard_record(const Bytes& key, const Record& record) { notices_.release_shards(key, record, record); }
+  void discard_record(const Bytes& key, const Record& record) {
+    notices_.release_shards(key, record.version, list_replaced_shards(maps_.get_map(), key, record, record));
+  }
 
   // Has the nodes collect the tail stripes of the head `version` of `key`, which must never be committed. After a
   // failure, they wait for `write_timeout`.

@@ -22,10 +22,21 @@ Cost get_expected_cost(const DiskProfile& profile, const IoNotice& notice, const
   return record.exists && shard_index < shard_count ? get_read_price(profile, record.layout, 0) / shard_count : Cost{};
 }
 
+bool is_checked_against_fences(const CommitRecord& request) {
+  return request.is_write_back ? request.known_version.has_value() : request.needs_confirmation;
+}
+
+// Whether the writer has just found the member's newest record, a tombstone, on a commit quorum.
+bool confirms_deletion(const CommitRecord& request, const Membership& member, const Record& latest) {
+  return member.is_synced() && request.replaced_shards && request.record.is_confirmed && !request.record.exists &&
+         request.record.get_rank() >= latest.get_rank();
+}
+
 }  // namespace
 
-RecordService::RecordService(NodeState node, ShardService& shards, const TenantTable& tenants, rpc::Server& server)
-    : node_(node), shards_(shards), tenants_(tenants) {
+RecordService::RecordService(NodeState node, ShardService& shards, Collector& collector, const TenantTable& tenants,
+                             rpc::Server& server)
+    : node_(node), shards_(shards), collector_(collector), tenants_(tenants) {
   server.register_handler<ReadRecord>([this](ReadRecord&& request, auto responder) {
     if (request.fence) return serve_fence(std::move(request), responder);
     if (!request.is_spare) return serve_lookup(std::move(request), responder, {});
@@ -34,6 +45,7 @@ RecordService::RecordService(NodeState node, ShardService& shards, const TenantT
     });
   });
   server.register_handler<CommitRecord>([this](CommitRecord request, auto responder) {
+    release_replaced_shards(request);
     if (!node_.storage.accepts_records())
       return responder.send_error(absl::UnavailableError("too many writes wait for the node's device"));
     const std::optional<Bytes> key = find_uncached_key(request.key);
@@ -216,6 +228,14 @@ Status RecordService::check_committable(const CommitRecord& request, Version lat
   return space.get_status();
 }
 
+void RecordService::release_replaced_shards(const CommitRecord& request) {
+  if (!request.replaced_shards) return;
+  for (const ShardLocation location : request.replaced_shards->locations) {
+    if (location.disk.node == node_.config.id)
+      collector_.enqueue_release(make_release(request.key, request.record.version, *request.replaced_shards, location));
+  }
+}
+
 void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRecord> responder) {
   const KeyLocation key_location = node_.memberships.locate_key(request.key);
   const GroupId group = key_location.get_group();
@@ -231,10 +251,9 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
 
   // A record that is not newer still waits for an empty batch: the newer one may not be durable yet.
   bool is_newer = request.record.get_rank() > latest->get_rank();
-  const bool is_checked = request.is_write_back ? request.known_version.has_value() : request.needs_confirmation;
   const Version later_version =
       std::max(latest->version, node_.fences.get_fence(node_.maps.get_map(), request.key, request.record));
-  if (is_newer && is_checked &&
+  if (is_newer && is_checked_against_fences(request) &&
       later_version > std::max(request.record.version, request.known_version.value_or(Version{}))) {
     if (!request.is_write_back && !request.record.position) claims_.record_refusal(request.key, node_.runtime.now());
     responder.send_reply(
@@ -267,6 +286,7 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
   } else if (confirms_record && request.record.version == latest->version && !latest->is_confirmed) {
     node_.records.stage_confirmation(batch, membership_interval, request.key, request.record);
   }
+  if (confirms_deletion(request, **member, *latest)) RecordStore::stage_unlisting(batch, request.key);
   if (confirms_record) node_.unconfirmed_records.erase_entry(request.key, request.record.version);
   node_.records.write_batch(std::move(batch), [this, key_location, is_newer, responder,
                                                request = std::move(request)](const Status& status) {

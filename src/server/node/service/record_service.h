@@ -13,7 +13,8 @@ namespace tierq {
 // A member's side of the record protocol: it votes on reads and commits, and serves listings.
 class RecordService {
  public:
-  RecordService(NodeState node, ShardService& shards, const TenantTable& tenants, rpc::Server& server);
+  RecordService(NodeState node, ShardService& shards, Collector& collector, const TenantTable& tenants,
+                rpc::Server& server);
 
  private:
   void serve_lookup(ReadRecord&& request, rpc::Responder<ReadRecord> responder, Duration queue_wait);
@@ -25,6 +26,7 @@ class RecordService {
   Status read_record(const ReadRecord& request, const KeyLocation& location, const Record* cached_record,
                      ReadRecord::Reply& reply);
   Status read_joining_record(const ReadRecord& request, ReadRecord::Reply& reply);
+  void release_replaced_shards(const CommitRecord& request);
   void commit_record(CommitRecord request, rpc::Responder<CommitRecord> responder);
 
   [[nodiscard]] std::optional<Bytes> find_uncached_key(std::string_view key) const;
@@ -35,6 +37,7 @@ class RecordService {
 
   NodeState node_;
   ShardService& shards_;
+  Collector& collector_;
   VersionAllocations claims_;
   const TenantTable& tenants_;
   LookupQueue spare_lookups_{node_.runtime};

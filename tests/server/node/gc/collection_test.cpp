@@ -33,6 +33,19 @@ TEST_F(CollectionTest, NodesThatNeverStayUpForTheDelayCollectToo) {
   expect_clean_except_tail_stripe_traces(0s);
 }
 
+// The restarts hit nodes that have just deleted tail stripes.
+TEST_F(CollectionTest, ACollectorsRestartLeavesNoShardsOfTailStripes) {
+  start_cluster();
+  write_all_keys();
+  run_for(2s);
+  for (int restart = 0; restart < 6; ++restart) {
+    restart_node(0);
+    restart_node(1);
+    run_for(config_.node.collection_delay / 2);
+  }
+  expect_clean_except_tail_stripe_traces(0s);
+}
+
 TEST_F(CollectionTest, RestartsKeepAVersionThatIsBeingRead) {
   start_cluster();
   expect_ok(client_->write_key(0, {1000, 10 * kStripeSize}));
