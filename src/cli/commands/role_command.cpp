@@ -11,7 +11,6 @@
 #include "control/consensus/etcd/etcd_store.h"
 #include "runtime/signal.h"
 #include "runtime/storage_keys.h"
-#include "runtime/tcp/address.h"
 #include "scheduling/registry/policies.h"
 #include "server/controller/controller.h"
 #include "server/node/node.h"
@@ -109,6 +108,9 @@ Status check_config_file(const std::string& kind, const std::filesystem::path& p
 
 Result<std::unique_ptr<Storage>> open_node_storage(RealRuntime& runtime, const std::filesystem::path& directory,
                                                    StorageLayout layout) {
+  // `RecordCache` keeps the records that are written.
+  layout.rows = {.read_spaces = {static_cast<char>(KeySpace::kShardCatalog), static_cast<char>(KeySpace::kRecord)},
+                 .written_spaces = {static_cast<char>(KeySpace::kShardCatalog)}};
   return open_rocks_storage(runtime, directory,
                             {static_cast<char>(KeySpace::kRecord), static_cast<char>(KeySpace::kKeyIndex),
                              static_cast<char>(KeySpace::kTombstoneQueue), static_cast<char>(KeySpace::kDirtyKeyQueue),
@@ -134,7 +136,7 @@ Status run_node(const std::filesystem::path& config_file, bool is_empty_disk) {
   };
   file->node.is_declared_empty = is_empty_disk || is_disk_declared(file->data_directory, DiskDeclaration::kEmpty);
   file->node.is_declared_moved = is_disk_declared(file->data_directory, DiskDeclaration::kMoved);
-  file->node.connects_ahead = !is_loopback_address(file->node.listen_address);
+  file->node.connects_ahead = true;
   const auto node = start_reopening_node(runtime, open_storage, [&](Storage& opened) -> Result<std::unique_ptr<Node>> {
     if (std::exchange(is_empty_disk, false)) {
       if (Status status = check_storage_unused(opened, file->data_directory); !status.ok()) return status;
