@@ -206,6 +206,7 @@ Status run_gateway(const std::filesystem::path& config_file) {
   file->gateway.process_id = first.runtime.get_random().draw_bits() | 1U;
   file->gateway.write_registry = std::make_shared<WriteRegistry>();
   retain_freed_memory();
+  share_arena_with_new_threads();
   Status status = configure_process(first.runtime, file->gateway.test_mode, *file);
   boost::asio::thread_pool cache_writer(1);
   attach_cache_file(file->gateway, get_cache_path(config_file), cache_writer, first);

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "base/allocator/allocator.h"
 #include "cli/commands/argument_checks.h"
 #include "cli/commands/bench_command.h"
 #include "cli/commands/command.h"
@@ -11,6 +12,9 @@
 
 namespace tierq::cli {
 namespace {
+
+// The shared libraries allocate in their initializers, which run before the program's but after this section's.
+[[gnu::section(".preinit_array"), gnu::used]] constexpr auto kReserveArena = &reserve_huge_page_arena;
 
 // CLI11 names neither an unknown subcommand nor the valid ones.
 std::string format_parse_error(const CLI::App* program, const CLI::Error& error) {

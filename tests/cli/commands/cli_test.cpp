@@ -57,6 +57,17 @@ class CliTest : public testing::Test {
   std::string output;
 };
 
+// The flag "hg" marks a mapping that asks for huge pages. It is resident only if the first allocation came after it.
+TEST_F(CliTest, TheHeapStartsInTheArenaOfHugePages) {
+  ASSERT_EQ(run_script(R"(mkfifo file; tierq node --config file & exec 3>file; cat /proc/$!/smaps)"), 0);
+  if (output.find("libmimalloc") == std::string::npos ||
+      !std::filesystem::exists("/sys/kernel/mm/transparent_hugepage"))
+    GTEST_SKIP() << "the program has another allocator, or the kernel has no huge pages";
+  const std::size_t flag_offset = output.find(" hg");
+  ASSERT_NE(flag_offset, std::string::npos);
+  EXPECT_GT(std::stoi(output.substr(output.rfind("\nRss:", flag_offset) + 5)), 0);
+}
+
 TEST_F(CliTest, ClusterServesGrowsAndKeepsItsDataAcrossDownAndUp) {
   const std::string up = "tierq cluster up --directory \"$DIR\" --nodes 9 --gateways 1 --config small.toml";
   const std::string aws = R"(. "./$DIR/env"; aws --endpoint-url "$AWS_ENDPOINT_URL" s3 )";
