@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <memory>
 
 #include "net/rpc/call.h"
 #include "runtime/signal.h"
@@ -28,6 +29,9 @@ Status make_silent_nodes_error(std::uint32_t silent_node_count) {
 constexpr std::size_t kTenantPageSize = 4096;
 
 constexpr Duration kForwardingTimeout = 1s;
+
+// A queue that ends with its term runs no further query.
+constexpr Duration kQueryTimeout = 2s;
 
 // Until a node's address has answered.
 constexpr Duration kProbedHeartbeatInterval = 250ms;
@@ -107,8 +111,27 @@ class ControllerProcess final : public Controller {
     return overview;
   }
 
+  Task<Result<Overview>> wait_for_overview(OverviewQuery query) override {
+    if (!is_leader()) co_return make_not_leader_error();
+    struct Waiter {
+      explicit Waiter(Runtime& runtime) : signal(runtime) {}
+      Signal signal;
+      Result<Overview> overview = make_busy_status("the query has timed out in the controller's queue", 1s);
+    };
+    const auto waiter = std::make_shared<Waiter>(runtime_);
+    const Status status = get_leader().get_queries().try_add_query([this, query, weak_waiter = std::weak_ptr(waiter)] {
+      const std::shared_ptr<Waiter> current = weak_waiter.lock();
+      if (!current) return;
+      current->overview = get_overview(query);
+      current->signal.notify();
+    });
+    if (!status.ok()) co_return make_busy_status(get_message(status), 1s);
+    co_await waiter->signal.wait_until(runtime_.now() + kQueryTimeout);
+    co_return std::move(waiter->overview);
+  }
+
   Task<Result<Overview>> fetch_overview(OverviewQuery query) override {
-    if (is_leader()) co_return get_overview(query);
+    if (is_leader()) co_return co_await wait_for_overview(std::move(query));
     const std::string& address = terms_.get_log().get_head().leader_address;
     if (terms_.get_log().is_out_of_space()) co_return make_not_leader_error();
     if (address.empty()) co_return absl::UnavailableError("no controller leads");
@@ -117,7 +140,9 @@ class ControllerProcess final : public Controller {
   }
 
   Task<Status> check_readiness() override {
-    if (Status status = (co_await fetch_overview({})).status(); !status.ok()) co_return status;
+    Status status = terms_.get_rollback_detector().check_current();
+    if (!is_leader()) status = (co_await fetch_overview({})).status();
+    if (!status.ok()) co_return status;
     if (!get_map().nodes.empty()) co_return absl::OkStatus();
     // Each key of this controller continues the prefix with a lowercase letter.
     const std::string& prefix = config_.key_prefix;
@@ -386,7 +411,8 @@ class ControllerProcess final : public Controller {
       terms_.get_recovery().start_adoption(request.node, responder);
     });
     register_leader_handler<control::ReadBackup>(admin, [this](const auto& request, const auto& responder) {
-      responder.send_result(terms_.get_recovery().read_backup(request));
+      get_leader().get_queries().add_request(responder,
+                                             [this, request] { return terms_.get_recovery().read_backup(request); });
     });
     register_recovery_handler<control::WriteBackup>(admin, [this](const auto& request, const auto& responder) {
       responder.send_result(terms_.get_recovery().write_backup(request));
@@ -397,8 +423,11 @@ class ControllerProcess final : public Controller {
     register_leader_handler<control::ChangeNode>(
         admin, [this](const auto& request, const auto& responder) { change_node(request, responder); });
     register_leader_handler<control::ListDisks>(admin, [this](const auto& request, const auto& responder) {
-      const MapManager& maps = get_leader().get_maps();
-      scope_.spawn(answer_disk_listing(client_, maps.get_map(), maps.get_reports(), request, responder));
+      const Status status = get_leader().get_queries().try_add_query([this, request, responder] {
+        const MapManager& maps = get_leader().get_maps();
+        scope_.spawn(answer_disk_listing(client_, maps.get_map(), maps.get_reports(), request, responder));
+      });
+      if (!status.ok()) responder.send_error(status);
     });
     register_leader_handler<control::ChangeDisk>(
         admin, [this, queue_change](const auto& request, const auto& responder) {

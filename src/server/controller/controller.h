@@ -33,7 +33,10 @@ class Controller {
   virtual Result<ClusterStatus> get_status() = 0;
   virtual Result<Overview> get_overview(const OverviewQuery& query) = 0;
 
-  // Like `get_overview`, but a follower asks the leader.
+  // Like `get_overview`, but it waits in the leader's `QueryQueue`, and fails as busy if that is too long.
+  virtual Task<Result<Overview>> wait_for_overview(OverviewQuery query) = 0;
+
+  // The same, but a follower asks the leader.
   virtual Task<Result<Overview>> fetch_overview(OverviewQuery query) = 0;
 
   // Fails if no leader answers, or if the state has no node although etcd has keys of another `key_prefix`.

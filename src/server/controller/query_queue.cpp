@@ -20,6 +20,12 @@ void QueryQueue::add_query(Query query) {
   if (queries_.size() == 1) run_queries();
 }
 
+Status QueryQueue::try_add_query(Query query) {
+  if (queries_.size() >= kMaxQueryCount) return absl::UnavailableError("the controller's queue of queries is full");
+  add_query(std::move(query));
+  return absl::OkStatus();
+}
+
 void QueryQueue::run_queries() {
   while (!queries_.empty()) {
     const TimePoint now = runtime_.now();

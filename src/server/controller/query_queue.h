@@ -22,14 +22,15 @@ class QueryQueue {
   // May run `query` before it returns. For a caller that bounds the number of its waiting queries.
   void add_query(Query query);
 
-  // Replies with the result of `compute_reply`, or at once with an error if too many queries are waiting.
+  // The same, but fails if too many queries are waiting.
+  Status try_add_query(Query query);
+
+  // Replies with the result of `compute_reply`, or at once with that error.
   template <typename Request, typename Function>
   void add_request(const rpc::Responder<Request>& responder, Function compute_reply) {
-    if (queries_.size() >= kMaxQueryCount) {
-      responder.send_error(absl::UnavailableError("the controller's queue of queries is full"));
-      return;
-    }
-    add_query([responder, compute_reply = std::move(compute_reply)] { responder.send_result(compute_reply()); });
+    const Status status = try_add_query(
+        [responder, compute_reply = std::move(compute_reply)] { responder.send_result(compute_reply()); });
+    if (!status.ok()) responder.send_error(status);
   }
 
  private:

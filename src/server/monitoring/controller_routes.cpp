@@ -70,15 +70,16 @@ Task<Result<Renderer>> collect_readiness(Controller& controller, std::string /*q
 
 Task<Result<Renderer>> collect_cluster_metrics(Controller& controller, std::string /*query*/) {
   const bool is_ready = (co_await controller.check_readiness()).ok();
-  co_return [is_ready, overview = controller.get_overview({.with_nodes_and_history = true})] {
-    return format_cluster_metrics(overview, is_ready);
-  };
+  Result<Overview> result = co_await controller.wait_for_overview({.with_nodes_and_history = true});
+  if (is_busy(result.status())) co_return result.status();
+  co_return [is_ready, overview = std::move(result)] { return format_cluster_metrics(overview, is_ready); };
 }
 
 Task<Result<Renderer>> collect_tenant_metrics(Controller& controller, std::string /*query*/) {
-  co_return [overview = controller.get_overview({.max_tenant_count = kMaxTenantCount, .order = TenantOrder::kName})] {
-    return format_tenant_metrics(overview);
-  };
+  Result<Overview> result =
+      co_await controller.wait_for_overview({.max_tenant_count = kMaxTenantCount, .order = TenantOrder::kName});
+  if (is_busy(result.status())) co_return result.status();
+  co_return [overview = std::move(result)] { return format_tenant_metrics(overview); };
 }
 
 }  // namespace
