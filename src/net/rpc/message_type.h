@@ -104,8 +104,9 @@ enum class MessageType : std::uint8_t {
   kDiscardRecords = 162,
   kAdoptNode = 163,
 
-  // The lease of a gateway, served by controllers: 177 to 179.
+  // The lease and the jobs of a gateway, served by controllers: 177 to 179.
   kRenewLease = 177,
+  kClaimJobs = 178,
 
   // Lost groups, served by controllers: 180 to 184.
   kListLostGroups = 180,

@@ -310,6 +310,10 @@ class ControllerProcess final : public Controller {
     register_leader_handler<control::RenewLease>(
         rpc::Access::kCluster,
         [this](auto /*request*/, const auto& responder) { get_leader().get_leases().queue_renewal(responder); });
+    register_leader_handler<control::ClaimJobs>(
+        rpc::Access::kCluster, [this](const auto& request, const auto& responder) {
+          responder.send_reply(get_leader().get_jobs().grant_claims(request, runtime_.now()));
+        });
     server_.register_handler<control::FindLeader>(
         [this](const control::FindLeader& request, const auto& responder) {
           if (request.was_answered) terms_.record_contact();

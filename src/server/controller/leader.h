@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "control/client/group_messages.h"
+#include "control/client/job_table.h"
 #include "control/client/upgrade_messages.h"
 #include "net/rpc/server.h"
 #include "server/controller/health/activity_monitor.h"
@@ -39,6 +40,7 @@ class Leader {
   LeaseGrantor& get_leases() { return leases_; }
   StatusConfirmer& get_confirmer() { return confirmer_; }
   QueryQueue& get_queries() { return queries_; }
+  JobTable& get_jobs() { return jobs_; }
 
   // Passes `callback` a status that is computed after this call. All callbacks that are waiting by then share it.
   using StatusCallback = absl::AnyInvocable<void(const ClusterStatus&)>;
@@ -104,6 +106,7 @@ class Leader {
   StatusConfirmer confirmer_{maps_.get_map(), runtime_};
   LeaseGrantor leases_{state_.get_map()};
   QueryQueue queries_{runtime_};
+  JobTable jobs_;
   std::vector<StatusCallback> status_callbacks_;
   std::set<TenantId> collected_tenants_;
   std::deque<absl::AnyInvocable<std::optional<Proposal>()>> requests_;

@@ -1,5 +1,6 @@
 #include "server/s3/s3_server.h"
 
+#include "control/client/controller_link.h"
 #include "net/http/server.h"
 #include "runtime/real/real_runtime.h"
 #include "server/gateway/gateway.h"
@@ -10,9 +11,11 @@
 namespace tierq {
 namespace {
 
-s3::ServiceOptions make_service_options(const S3Config& config, const Gateway& gateway, TenantReporter* reporter) {
+constexpr Duration kClaimTimeout = 10s;
+
+s3::ServiceOptions make_service_options(const S3Config& config, Gateway& gateway, TenantReporter* reporter) {
   s3::ServiceOptions options{.domains = {s3::normalize_host(config.listen_address)},
-                             .list_tenants = [&gateway] { return gateway.get_tenants().list_tenant_ids(); }};
+                             .jobs = s3::make_job_environment(gateway)};
   options.reporter = reporter;
   options.find_named_tenant = s3::make_named_tenant_lookup(gateway);
   for (const std::string& domain : config.domains) options.domains.push_back(s3::normalize_host(domain));
@@ -41,6 +44,14 @@ class HttpS3Server final : public S3Server {
 };
 
 }  // namespace
+
+s3::JobEnvironment s3::make_job_environment(Gateway& gateway) {
+  return {.list_tenants = [&gateway] { return gateway.get_tenants().list_tenant_ids(); },
+          .claim_jobs =
+              [&gateway](control::ClaimJobs request) {
+                return gateway.get_controller_link().call_controller(std::move(request), kClaimTimeout, kNever);
+              }};
+}
 
 s3::TenantLookup s3::make_tenant_lookup(Gateway& gateway) {
   return [&gateway](std::string_view access_key) -> Result<const Tenant*> {

@@ -5,6 +5,7 @@
 
 #include "base/result.h"
 #include "server/s3/auth/authenticator.h"
+#include "server/s3/job_claimer.h"
 #include "server/s3/s3_config.h"
 
 namespace tierq {
@@ -18,6 +19,7 @@ namespace s3 {
 // These find a tenant by an access key, and by its name. `gateway` outlives the result.
 TenantLookup make_tenant_lookup(Gateway& gateway);
 TenantLookup make_named_tenant_lookup(const Gateway& gateway);
+JobEnvironment make_job_environment(Gateway& gateway);
 
 }  // namespace s3
 

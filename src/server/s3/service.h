@@ -17,7 +17,7 @@ class ResponseHeartbeat;
 
 struct ServiceOptions {
   std::vector<std::string> domains;  // Normalized; see `find_host_bucket`.
-  PartCollector::TenantLister list_tenants;
+  JobEnvironment jobs;
   TenantReporter* reporter = nullptr;  // Outlives the service.
   TenantLookup find_named_tenant;      // Takes a tenant's name instead of an access key.
 };
@@ -32,9 +32,9 @@ class Service final : public http::Handler {
         domains_(std::move(options.domains)),
         reporter_(options.reporter),
         authenticator_(digests_, std::move(find_tenant)),
-        collector_(runtime, objects, buckets_, options.list_tenants),
+        collector_(runtime, objects, buckets_, options.jobs),
         access_(runtime, objects, buckets_, std::move(options.find_named_tenant)),
-        lifecycle_(runtime, objects, buckets_, collector_, std::move(options.list_tenants)) {}
+        lifecycle_(runtime, objects, buckets_, collector_, std::move(options.jobs)) {}
 
   Task<> handle_exchange(http::Exchange& exchange) override;
   [[nodiscard]] std::string_view get_eviction_response() const override;

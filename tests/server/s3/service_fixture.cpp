@@ -112,9 +112,15 @@ void ServiceFixture::restart_gateway(std::size_t gateway) {
         return tenant == tenants_.end() ? nullptr : &*tenant;
       },
       ServiceOptions{.domains = {"s3.example.com", "s3.amazonaws.com"},
-                     .list_tenants = [] { return std::vector<TenantId>{1, 2}; },
-                     .find_named_tenant =
-                         [this](std::string_view name) { return name == "first" ? &tenants_.front() : nullptr; }});
+                     .jobs = {.list_tenants = [] { return std::vector<TenantId>{1, 2}; },
+                              .claim_jobs = std::bind_front(&ServiceFixture::claim_jobs, this)},
+                     .find_named_tenant = [this](std::string_view name) {
+                       return name == "first" ? &tenants_.front() : nullptr;
+                     }});
+}
+
+Task<Result<control::ClaimJobs::Reply>> ServiceFixture::claim_jobs(control::ClaimJobs request) {
+  co_return jobs.grant_claims(request, runtime.now());
 }
 
 Task<Reply> call_service(Service& service, Runtime& runtime, std::string secret_key, Call call) {

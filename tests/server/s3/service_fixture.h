@@ -73,6 +73,7 @@ class ServiceFixture {
   SimProcess& runtime = simulator.add_process("gateway");
   MemoryObjectService store{runtime};
   DigestFactory digests;
+  JobTable jobs;
 
   TenantPolicy& get_first_policy() { return tenants_.front().policy; }
 
@@ -82,6 +83,8 @@ class ServiceFixture {
   }
 
  private:
+  Task<Result<control::ClaimJobs::Reply>> claim_jobs(control::ClaimJobs request);
+
   std::vector<Tenant> tenants_;
   std::array<std::unique_ptr<Service>, 2> gateways_;
 };

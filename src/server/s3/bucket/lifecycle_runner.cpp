@@ -1,6 +1,7 @@
 #include "server/s3/bucket/lifecycle_runner.h"
 
 #include "server/s3/multipart/manifest_verifier.h"
+#include "server/s3/multipart/stored_collection.h"
 #include "server/s3/multipart/upload_closer.h"
 #include "server/s3/object/pipeline.h"
 #include "server/s3/request/error.h"
@@ -147,9 +148,15 @@ class LifecycleRunner::Pass {
 };
 
 LifecycleRunner::LifecycleRunner(Runtime& runtime, ObjectService& objects, BucketCache& buckets,
-                                 PartCollector& collector, PartCollector::TenantLister list_tenants)
-    : runtime_(runtime), objects_(objects), buckets_(buckets), collector_(collector) {
-  if (list_tenants) tasks_.spawn(schedule_listings(std::move(list_tenants)));
+                                 PartCollector& collector, JobEnvironment jobs)
+    : runtime_(runtime),
+      objects_(objects),
+      buckets_(buckets),
+      collector_(collector),
+      claimer_(runtime, JobKind::kConfigurationListing, std::move(jobs),
+               {std::bind_front(&LifecycleRunner::get_job_state, this),
+                std::bind_front(&LifecycleRunner::handle_job_decision, this)}) {
+  tasks_.spawn(schedule_listings());
 }
 
 void LifecycleRunner::schedule_pass(TenantId tenant, const Bytes& key, Version version) {
@@ -163,20 +170,29 @@ LifecycleRunner::TenantState& LifecycleRunner::start_tenant(TenantId tenant) {
   return entry->second;
 }
 
-Task<> LifecycleRunner::schedule_listings(PartCollector::TenantLister list_tenants) {
-  for (Duration delay = kPollInterval;; delay = kFullSweepInterval) {
-    co_await sleep_for(runtime_, delay);
-    if (!objects_.has_format4()) continue;
-    for (const TenantId tenant : list_tenants()) {
-      start_tenant(tenant).needs_listing = true;
-      co_await sleep_for(runtime_, kListingDelay);
-    }
+Task<> LifecycleRunner::schedule_listings() {
+  for (TimePoint time = runtime_.now() + kPollInterval;; time = std::max(time + kPollInterval, runtime_.now())) {
+    co_await sleep_until(runtime_, time);
+    if (objects_.has_format4()) co_await claimer_.run_round({});
   }
+}
+
+JobClaimer::JobState LifecycleRunner::get_job_state(TenantId tenant) const {
+  const auto entry = tenants_.find(tenant);
+  if (entry == tenants_.end()) return {};
+  return {.has_state = true, .has_failed = entry->second.has_failed};
+}
+
+Task<> LifecycleRunner::handle_job_decision(TenantId tenant, bool is_granted) {
+  if (!is_granted) co_return;
+  start_tenant(tenant).needs_listing = true;
+  co_await sleep_for(runtime_, kListingDelay);
 }
 
 Task<> LifecycleRunner::run_tenant(TenantId tenant, TenantState& state) {
   // Returns whether the work is obsolete. kPermissionDenied means that the tenant was removed.
   const auto report_status = [&](const Status& status) {
+    state.has_failed = is_outage(status);
     const bool is_obsolete = absl::IsNotFound(status) || absl::IsPermissionDenied(status);
     if (!status.ok() && !is_obsolete && !absl::IsAlreadyExists(status))
       runtime_.get_logger().warn("applying the lifecycle rules of tenant {} failed: {}", tenant, status.ToString());

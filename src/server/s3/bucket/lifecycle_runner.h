@@ -14,13 +14,13 @@ inline constexpr Duration kLifecycleInterval = 6h;
 // Of one pass. Each delete waits for a lookup and a commit.
 inline constexpr std::size_t kMaxConcurrentExpiryCount = 16;
 
-// Applies lifecycle rules, and deletes the configurations of deleted buckets. Every gateway thread watches the rules of
-// all tenants, and claims a pass by a conditional write of their key. docs/developers/s3-format.md has the steps.
+// Applies lifecycle rules, and deletes the configurations of deleted buckets. One gateway thread watches a tenant's
+// rules, besides those that have stored some. It claims a pass by a conditional write of their key.
+// docs/developers/s3-format.md has the steps.
 class LifecycleRunner {
  public:
-  // `list_tenants` may be empty.
   LifecycleRunner(Runtime& runtime, ObjectService& objects, BucketCache& buckets, PartCollector& collector,
-                  PartCollector::TenantLister list_tenants);
+                  JobEnvironment jobs);
 
   // Call after storing new rules at `key`. Their first pass then starts at once.
   void schedule_pass(TenantId tenant, const Bytes& key, Version version);
@@ -39,6 +39,7 @@ class LifecycleRunner {
     explicit TenantState(Runtime& runtime) : changed(runtime) {}
 
     bool needs_listing = false;
+    bool has_failed = false;  // The last step lacked a group.
     std::map<Bytes, Observation> observations;
     Signal changed;
   };
@@ -46,7 +47,9 @@ class LifecycleRunner {
   class Pass;
 
   TenantState& start_tenant(TenantId tenant);
-  Task<> schedule_listings(PartCollector::TenantLister list_tenants);
+  Task<> schedule_listings();
+  [[nodiscard]] JobClaimer::JobState get_job_state(TenantId tenant) const;
+  Task<> handle_job_decision(TenantId tenant, bool is_granted);
   Task<> run_tenant(TenantId tenant, TenantState& state);
   Task<Status> list_configurations(TenantStore& store, TenantState& state);
 
@@ -57,6 +60,7 @@ class LifecycleRunner {
   ObjectService& objects_;
   BucketCache& buckets_;
   PartCollector& collector_;
+  JobClaimer claimer_;
   std::map<TenantId, TenantState> tenants_;  // Each has a task, so that a throttled tenant does not delay the others.
   TaskScope tasks_;
 };

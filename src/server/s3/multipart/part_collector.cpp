@@ -1,5 +1,7 @@
 #include "server/s3/multipart/part_collector.h"
 
+#include <ranges>
+
 #include "server/s3/bucket/orphaned_objects.h"
 #include "server/s3/multipart/upload_closer.h"
 #include "server/s3/multipart/upload_credit.h"
@@ -48,11 +50,11 @@ class PartCollector::Sweep {
   Task<Status> visit_upload(UploadKeys upload) {
     const auto previous = state_.candidates.find(upload.upload_id);
     if (previous == state_.candidates.end()) {
-      // A closed upload never opens again.
-      const auto open_upload = co_await load_upload(store_, upload.object, upload.upload_id, /*reads_state=*/false);
-      state_.needs_sweep |= open_upload.ok() && open_upload->has_value();
-      if (!open_upload.ok()) co_return open_upload.status();
-      if (open_upload->has_value()) co_return co_await check_entry(upload, find_replaced_attempts(upload));
+      // A closed upload never opens again. This read and that of a live object are free of charge.
+      const Result<Record> record = co_await store_.read_record(make_upload_key(upload.object, upload.upload_id));
+      if (!record.ok()) co_return record.status();
+      state_.needs_sweep |= record->exists;
+      if (record->exists) co_return co_await check_entry(upload, find_replaced_attempts(upload));
     }
     Result<UploadGarbage> garbage = co_await find_unreferenced_keys(store_, upload);
     if (!garbage.ok() || garbage->parts.empty()) co_return garbage.status();
@@ -98,10 +100,12 @@ class PartCollector::Sweep {
   Candidates candidates_;  // For the next sweep.
 };
 
-PartCollector::PartCollector(Runtime& runtime, ObjectService& objects, BucketCache& buckets, TenantLister list_tenants)
+PartCollector::PartCollector(Runtime& runtime, ObjectService& objects, BucketCache& buckets, JobEnvironment jobs)
     : runtime_(runtime),
       objects_(objects),
-      list_tenants_(std::move(list_tenants)),
+      claimer_(runtime, JobKind::kPartSweep, std::move(jobs),
+               {std::bind_front(&PartCollector::take_job_state, this),
+                std::bind_front(&PartCollector::handle_job_decision, this)}),
       sweep_finished_(runtime),
       uploads_(runtime, objects, buckets) {
   tasks_.spawn(run_sweeps());
@@ -186,31 +190,48 @@ Task<> PartCollector::sweep_tenant(TenantId tenant, TenantState& state) {
                                has_deletions.status().ToString());
   }
   state.needs_sweep |= has_deletions.value_or(!absl::IsPermissionDenied(has_deletions.status()));
-  (co_await Sweep::run(*this, tenant, state)).IgnoreError();
+  const Status parts_status = co_await Sweep::run(*this, tenant, state);
+  state.has_failed = !status.ok() && !has_deletions.ok() && !parts_status.ok();
   state.is_sweeping = false;
   --sweep_count_;
   sweep_finished_.notify();
 }
 
 Task<> PartCollector::run_sweeps() {
-  TimePoint full_sweep_time = runtime_.now();
-  while (true) {
+  for (TimePoint time = runtime_.now();; time = std::max(time, runtime_.now() - kPartSweepInterval)) {
     // The jitter keeps gateways that started together from sweeping together.
-    co_await sleep_for(runtime_, runtime_.get_random().draw_duration(kPartSweepInterval, kPartSweepInterval * 5 / 4));
+    time += runtime_.get_random().draw_duration(kPartSweepInterval, kPartSweepInterval * 5 / 4);
+    co_await sleep_until(runtime_, time);
     std::erase_if(tenants_, [](const auto& entry) { return !entry.second.needs_sweep && !entry.second.is_sweeping; });
-    if (list_tenants_ && runtime_.now() >= full_sweep_time) {
-      full_sweep_time = runtime_.now() + kFullSweepInterval;
-      for (const TenantId tenant : list_tenants_()) schedule_sweep(tenant);
-    }
-    for (auto& [tenant, state] : tenants_) {
-      if (state.is_sweeping) continue;
-      if (sweep_count_ >= kMaxConcurrentSweepCount)
-        co_await sweep_finished_.wait_until(runtime_.now() + kMaxSweepDelay);
-      state.is_sweeping = true;
-      ++sweep_count_;
-      tasks_.spawn(sweep_tenant(tenant, state));
-    }
+    const auto tenants = std::views::keys(tenants_);
+    co_await claimer_.run_round({tenants.begin(), tenants.end()});
   }
+}
+
+JobClaimer::JobState PartCollector::take_job_state(TenantId tenant) {
+  const auto entry = tenants_.find(tenant);
+  if (entry == tenants_.end()) return {};
+  TenantState& state = entry->second;
+  if (state.is_sweeping) return {.has_state = true};
+  return {.needs_run = std::exchange(state.needs_sweep, false),
+          .has_state = !state.candidates.empty() || state.expirer.has_uploads(),
+          .has_failed = state.has_failed};
+}
+
+Task<> PartCollector::handle_job_decision(TenantId tenant, bool is_granted) {
+  if (!is_granted) {
+    // A sweep that has ended since the claim keeps its result for the next round.
+    const auto entry = tenants_.find(tenant);
+    if (entry != tenants_.end() && !entry->second.is_sweeping && !entry->second.needs_sweep) tenants_.erase(entry);
+    co_return;
+  }
+  TenantState& state = tenants_[tenant];
+  state.needs_sweep = true;
+  if (state.is_sweeping) co_return;
+  if (sweep_count_ >= kMaxConcurrentSweepCount) co_await sweep_finished_.wait_until(runtime_.now() + kMaxSweepDelay);
+  state.is_sweeping = true;
+  ++sweep_count_;
+  tasks_.spawn(sweep_tenant(tenant, state));
 }
 
 }  // namespace tierq::s3

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "runtime/signal.h"
+#include "server/s3/job_claimer.h"
 #include "server/s3/multipart/upload_collector.h"
 #include "server/s3/multipart/upload_expirer.h"
 
@@ -16,21 +17,15 @@ namespace tierq::s3 {
 // Between two sweeps of a tenant's parts. An unreferenced part survives at least this long, for reads in progress.
 inline constexpr Duration kPartSweepInterval = kReplacedPartsDelay;
 
-// Between a gateway's sweeps of all tenants, which find the garbage that gateways forgot when they stopped.
-inline constexpr Duration kFullSweepInterval = 24h;
-
 // A completion marker protects the parts for at least this long, and until the store refuses its manifest.
 inline constexpr Duration kCompletionMarkerLifetime = 24h;
 
 // Deletes the parts that no object and no open upload refers to. Requests name the uploads that they may have left
-// garbage in, and sweeps find the rest. Any number of gateways may sweep the same tenant. docs/developers/s3-format.md
+// garbage in, and sweeps find the rest. One thread sweeps a tenant, but any number may. docs/developers/s3-format.md
 // gives the argument that it never deletes a live part.
 class PartCollector {
  public:
-  using TenantLister = std::function<std::vector<TenantId>()>;
-
-  // `list_tenants` may be empty.
-  PartCollector(Runtime& runtime, ObjectService& objects, BucketCache& buckets, TenantLister list_tenants);
+  PartCollector(Runtime& runtime, ObjectService& objects, BucketCache& buckets, JobEnvironment jobs);
 
   // Call when an authenticated request of `tenant` may have left garbage.
   void schedule_sweep(TenantId tenant);
@@ -80,6 +75,7 @@ class PartCollector {
   struct TenantState {
     bool needs_sweep = false;
     bool is_sweeping = false;
+    bool has_failed = false;  // Every step of the last sweep.
     Candidates candidates;
     UploadExpirer expirer;
   };
@@ -87,11 +83,13 @@ class PartCollector {
   class Sweep;
 
   Task<> run_sweeps();
+  JobClaimer::JobState take_job_state(TenantId tenant);
+  Task<> handle_job_decision(TenantId tenant, bool is_granted);
   Task<> sweep_tenant(TenantId tenant, TenantState& state);
 
   Runtime& runtime_;
   ObjectService& objects_;
-  TenantLister list_tenants_;
+  JobClaimer claimer_;
   std::map<TenantId, TenantState> tenants_;
   std::size_t sweep_count_ = 0;  // In progress.
   Signal sweep_finished_;

@@ -106,7 +106,12 @@ Task<Result<UploadGarbage>> find_unreferenced_keys(TenantStore& store, UploadKey
   if (!object.ok()) co_return object.status();
   if (object->part_count > 0 && object->upload_id == upload.upload_id) {
     garbage.phase = UploadPhase::kCurrent;
-    if (object->part_count == garbage.parts.size()) co_return UploadGarbage{upload.upload_id, garbage.phase};
+    const auto is_attempt = [](const ListedPartKey& part) { return part.key.attempt_id != kPartPointerId; };
+    if (std::cmp_equal(object->part_count, std::ranges::count_if(garbage.parts, is_attempt))) {
+      std::erase_if(garbage.parts, is_attempt);
+      garbage.byte_count = sum_part_bytes(garbage.parts);
+      co_return garbage;
+    }
     const Result<Bytes> content = co_await store.read_stripe(std::move(*opened), 0);
     const Result<Manifest> manifest = content.ok() ? decode_stored<Manifest>(*content) : content.status();
     if (!manifest.ok()) co_return manifest.status();
