@@ -1,0 +1,1 @@
+tierq_add_test(allocator tierq_allocator)
