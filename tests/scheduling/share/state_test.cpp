@@ -96,6 +96,26 @@ TEST(ClaimTableTest, TotalsLeaveOutTheReaderAndDistinguishEqualClaimsBySequence)
   EXPECT_EQ(write_claim(2, 3, 0), ClaimTotal());
 }
 
+TEST(ClaimTableTest, TheReplyFollowsEveryStartRenewalAndEndOfALease) {
+  ClaimTable table;
+  const auto renew_lease = [&](GatewayId gateway, std::uint64_t policy_version, TimePoint now) {
+    EXPECT_TRUE(table.write_claims(gateway, make_changes(0, 1, 100), now).ok());
+    table.set_policy_version(gateway, policy_version);
+    const WriteClaims::Reply reply = table.read_claims({.header = {.gateway = gateway}}, now);
+    return std::tuple(reply.gateway_count, reply.policy_version, reply.has_expired_claims);
+  };
+  EXPECT_EQ(renew_lease(1, 5, kStart), std::tuple(1, 5, false));
+  EXPECT_EQ(renew_lease(2, 0, kStart), std::tuple(2, 5, false));
+  EXPECT_EQ(renew_lease(2, 7, kStart), std::tuple(2, 7, false));
+  EXPECT_EQ(renew_lease(1, 5, kStart + kHoldDuration - 1ns), std::tuple(2, 7, false));
+  EXPECT_EQ(renew_lease(1, 5, kStart + kHoldDuration), std::tuple(1, 5, true));
+  EXPECT_EQ(renew_lease(2, 7, kStart + kHoldDuration), std::tuple(2, 7, false));
+  const TimePoint end_time = kStart + kHoldDuration + kClaimLifetime + 1ns;
+  EXPECT_EQ(renew_lease(1, 5, end_time), std::tuple(1, 5, true));
+  EXPECT_EQ(table.expire_gateways(end_time), std::vector<GatewayId>{2});
+  EXPECT_EQ(renew_lease(1, 5, end_time), std::tuple(1, 5, false));
+}
+
 TEST(ClaimTableTest, AnExpiredClaimDecaysOverOneWindowAlsoInACopy) {
   ClaimTable table;
   ASSERT_TRUE(table.write_claims(1, make_changes(0, 1, 1020), kStart).ok());

@@ -54,7 +54,7 @@ Result<bool> ClaimTable::write_claims(GatewayId gateway, const ClaimChanges& cha
   }
   GatewayEntry& entry = gateways_[gateway];
   if (entry.sequence < changes.base_sequence) return false;
-  entry.hold_expiry = now + kHoldDuration;
+  if (std::exchange(entry.hold_expiry, now + kHoldDuration) <= now) leases_ = {};
   if (entry.sequence >= changes.sequence) return false;
   if (changes.base_sequence == 0) clear_claims(gateway, entry);
   store_claims(gateway, entry, changes.claims);
@@ -63,13 +63,33 @@ Result<bool> ClaimTable::write_claims(GatewayId gateway, const ClaimChanges& cha
 }
 
 void ClaimTable::set_policy_version(GatewayId gateway, std::uint64_t version) {
-  if (const auto entry = gateways_.find(gateway); entry != gateways_.end()) entry->second.policy_version = version;
+  const auto entry = gateways_.find(gateway);
+  if (entry != gateways_.end() && std::exchange(entry->second.policy_version, version) != version) leases_ = {};
 }
 
-WriteClaims::Reply ClaimTable::read_claims(const WriteClaims& request, TimePoint now) const {
+const ClaimTable::LeaseSummary& ClaimTable::summarize_leases(TimePoint now) {
+  if (now < leases_.expiry) return leases_;
+  leases_ = {.expiry = kNever};
+  for (const auto& [gateway, entry] : gateways_) {
+    if (entry.hold_expiry <= now) {
+      leases_.has_expired_claims = leases_.has_expired_claims || !entry.claims.empty();
+      continue;
+    }
+    leases_.expiry = std::min(leases_.expiry, entry.hold_expiry);
+    ++leases_.gateway_count;
+    leases_.policy_version = std::max(leases_.policy_version, entry.policy_version);
+  }
+  return leases_;
+}
+
+WriteClaims::Reply ClaimTable::read_claims(const WriteClaims& request, TimePoint now) {
   const auto own = gateways_.find(request.header.gateway);
   if (own == gateways_.end()) return {};
-  WriteClaims::Reply reply{.sequence = own->second.sequence};
+  const LeaseSummary& leases = summarize_leases(now);
+  WriteClaims::Reply reply{.sequence = own->second.sequence,
+                           .gateway_count = leases.gateway_count,
+                           .policy_version = leases.policy_version,
+                           .has_expired_claims = leases.has_expired_claims};
   reply.totals.reserve(request.tenants.size());
   for (const TenantId tenant : request.tenants) {
     const auto total = totals_.find(tenant);
@@ -79,11 +99,9 @@ WriteClaims::Reply ClaimTable::read_claims(const WriteClaims& request, TimePoint
     reply.totals.push_back({.limit_share = others.bounds[0], .digest = others.digest});
     reply.total_claims.push_back(LimitClaim::from_profile(others.bounds));
   }
+  if (!request.list_peers) return reply;
   for (const auto& [gateway, entry] : gateways_) {
-    reply.gateway_count += entry.hold_expiry > now ? 1 : 0;
-    if (entry.hold_expiry > now) reply.policy_version = std::max(reply.policy_version, entry.policy_version);
-    reply.has_expired_claims = reply.has_expired_claims || (entry.hold_expiry <= now && !entry.claims.empty());
-    if (!request.list_peers || gateway == own->first) continue;
+    if (gateway == own->first) continue;
     GatewayClaims copy{.gateway = gateway, .sequence = entry.sequence, .remaining_hold = entry.hold_expiry - now};
     for (const TenantId tenant : request.tenants) {
       const auto claim = entry.claims.find(tenant);
@@ -132,6 +150,7 @@ ClaimList ClaimTable::copy_claims(GatewayId last_gateway, TimePoint now) const {
 }
 
 void ClaimTable::merge_claims(const ClaimList& list, TimePoint now) {
+  leases_ = {};
   for (const GatewayClaims& copy : list) {
     GatewayEntry& entry = gateways_[copy.gateway];
     const Duration remaining_hold = std::clamp(copy.remaining_hold, -2 * qos::kPromiseWindow, kHoldDuration);
@@ -151,6 +170,7 @@ std::vector<GatewayId> ClaimTable::expire_gateways(TimePoint now) {
     expired.push_back(gateway);
   }
   for (const GatewayId gateway : expired) gateways_.erase(gateway);
+  if (!expired.empty()) leases_ = {};
   return expired;
 }
 

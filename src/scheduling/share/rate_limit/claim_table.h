@@ -19,8 +19,9 @@ class ClaimTable {
   // The version is neither stored nor copied. Does nothing for an unknown gateway.
   void set_policy_version(GatewayId gateway, std::uint64_t version);
 
-  // Takes time linear in the gateways plus the tenants of `request`, or in their product with `list_peers`.
-  [[nodiscard]] WriteClaims::Reply read_claims(const WriteClaims& request, TimePoint now) const;
+  // Takes time linear in the tenants of `request`, and in the gateways too with `list_peers` or after a lease has begun
+  // or may have ended. `now` never decreases.
+  [[nodiscard]] WriteClaims::Reply read_claims(const WriteClaims& request, TimePoint now);
 
   // One page of the gateways whose ids exceed `last_gateway`. Empty after the last page.
   [[nodiscard]] ClaimList copy_claims(GatewayId last_gateway, TimePoint now) const;
@@ -53,12 +54,21 @@ class ClaimTable {
     void add_claim(GatewayId gateway, const TenantClaim& claim, int sign);
   };
 
+  struct LeaseSummary {
+    TimePoint expiry = TimePoint::min();  // No lease ends earlier.
+    std::uint32_t gateway_count = 0;
+    std::uint64_t policy_version = 0;
+    bool has_expired_claims = false;
+  };
+
+  const LeaseSummary& summarize_leases(TimePoint now);
   void store_claims(GatewayId gateway, GatewayEntry& entry, const std::vector<TenantClaim>& claims);
   void clear_claims(GatewayId gateway, GatewayEntry& entry);
   void update_total(GatewayId gateway, const TenantClaim& claim, int sign);
 
   absl::btree_map<GatewayId, GatewayEntry> gateways_;
   absl::flat_hash_map<TenantId, ClaimSum> totals_;  // Over all gateways.
+  LeaseSummary leases_;
 };
 
 }  // namespace tierq::share
