@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 #include <cstdint>
+#include <iterator>
 #include <utility>
 #include <vector>
 
@@ -91,12 +92,17 @@ class LimitBucket {
   // Computes the profile only if completions have used up what it last left above `amount`.
   [[nodiscard]] bool is_available(LimitShare amount, TimePoint now) {
     if (known_available_ >= amount) return true;
+    return compute_available(now) >= amount;
+  }
+
+  // Negative if the completions exceed the bounds.
+  LimitShare compute_available(TimePoint now) {
     const LimitShareProfile profile = compute_profile(now);
     known_available_ = kWholeLimitShare;
     for (std::size_t step = 0; step < kProfileSize; ++step) {
       known_available_ = std::min(known_available_, bounds_[step] - profile[step]);
     }
-    return known_available_ >= amount;
+    return known_available_;
   }
 
   // Counts a completion of `amount`, which is positive. Returns false if less is available.
@@ -108,9 +114,22 @@ class LimitBucket {
     return true;
   }
 
-  // A completion that was charged as `amount` happened by `time`.
+  // Counts a completion even if it exceeds the bounds.
+  void force_charge(LimitShare amount) {
+    unsent_ += amount;
+    known_available_ -= amount;
+  }
+
+  // A completion that was charged as `amount` will not happen.
+  void cancel_charge(LimitShare amount) { force_charge(-amount); }
+
+  // A completion that was charged as `amount` happened by `time`. Takes time linear in the distinct later times.
   void record_reply(LimitShare amount, TimePoint time) {
-    if (history_.empty() || time > history_.back().time) history_.push_back({.time = time, .earlier_total = total_});
+    auto next = history_.end();
+    for (; next != history_.begin() && std::prev(next)->time > time; --next) std::prev(next)->earlier_total += amount;
+    if (next == history_.begin() || std::prev(next)->time < time)
+      history_.insert(next,
+                      {.time = time, .earlier_total = next == history_.end() ? total_ : next->earlier_total - amount});
     unsent_ -= amount;
     total_ += amount;
   }

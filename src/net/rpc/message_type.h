@@ -42,6 +42,7 @@ enum class MessageType : std::uint8_t {
   kWriteClaims = 49,
   kReportFlows = 50,
   kCopyClaims = 52,
+  kExchangeTokens = 53,
 
   // Cluster map, heartbeats, tenants and administration: 64 to 95.
   kFindLeader = 64,

@@ -20,6 +20,11 @@ using qos::LimitShare;
 // Drawn at random by each gateway process.
 using GatewayId = std::uint64_t;
 
+// A broker holds claims under an id like a gateway's, which is odd.
+inline constexpr GatewayId kBrokerIdPrefix = GatewayId{0xFFFF} << 48U;
+inline GatewayId make_broker_id(std::uint64_t random_bits) { return kBrokerIdPrefix | (random_bits << 1U); }
+inline bool is_broker_id(GatewayId id) { return id >= kBrokerIdPrefix && id % 2 == 0; }
+
 // The most gateway processes that a node tracks for one tenant or group, those that ended recently included.
 inline constexpr std::size_t kMaxGatewayCount = 4096;
 
@@ -120,11 +125,11 @@ struct WriteClaims {
   static constexpr MessageType kType = MessageType::kWriteClaims;
   struct Reply {
     std::uint64_t sequence = 0;        // The arbiter holds all changes up to this one.
-    std::uint32_t gateway_count = 0;   // Of the gateways whose claims count in full, the sender included.
+    std::uint32_t gateway_count = 0;   // Of the gateways that hold a lease, the sender included, without brokers.
     std::uint64_t policy_version = 0;  // The highest of those gateways.
     bool has_expired_claims = false;
     std::vector<ClaimTotal> totals;  // In the order of `tenants`.
-    ClaimList peers;                 // With `list_peers`: every other gateway.
+    ClaimList peers;                 // With `list_peers`: the others that have a claim on `tenants`.
 
     // For each of `active_tenants`, the gateways that list it. No value unless all of `gateway_count` have a list.
     std::optional<std::vector<std::uint32_t>> active_gateway_counts;
@@ -153,6 +158,49 @@ struct WriteClaims {
   // The sender's estimate of the member's clock at the end of the round. A request that arrives later has no effect,
   // because it would renew the lease of a gateway that may have died since.
   std::optional<Duration> member_deadline;
+};
+
+// One tenant's tokens in one session of a gateway with a broker. The totals count from the start of the session, so a
+// lost or repeated message changes nothing.
+struct TokenFlow {
+  TenantId tenant = 0;
+  Cost spent_total{};  // On replies, sent or not. It exceeds the grants by what an expired session has left uncounted.
+  Cost sent_total{};   // The part of `spent_total` whose replies have been sent.
+  Cost returned_total{};  // Will never be spent.
+  Duration sent_age{};    // Of the latest of those replies.
+
+  // The totals of grants that the gateway asks for, in ascending order. A part of the first serves no request. The
+  // broker queues a demand for the second, and grants up to the third only if it has plenty.
+  Cost first_total{};
+  Cost required_total{};
+  Cost prefetch_total{};
+  bool has_waiting_reply = false;  // If not, the demand is for requests that are still running.
+  bool is_under_limit = false;     // By the sequencer. If not, the broker keeps no headroom.
+};
+
+struct TokenGrant {
+  Cost granted_total{};
+  bool is_exhausted = false;  // The broker's claim has lately not fitted into the limit.
+};
+
+// Settles and acquires tokens, and renews the lease on all tokens of the session.
+struct ExchangeTokens {
+  static constexpr MessageType kType = MessageType::kExchangeTokens;
+  struct Reply {
+    std::uint64_t incarnation = 0;   // Of the broker's state of the session. 0 if it has lost the requested one.
+    std::vector<TokenGrant> grants;  // In the order of `flows`.
+    Duration lease{};                // From the arrival of the request. Zero if the broker has none itself.
+    Duration wait{};                 // For how long the broker has held the request.
+    bool is_unavailable = false;     // The broker cannot change its claims, or its tenant table is stale.
+  };
+
+  GroupId group = 0;
+  std::uint64_t session = 0;         // Drawn at random.
+  std::uint64_t incarnation = 0;     // From the session's first reply, or 0 before it.
+  std::uint64_t sequence = 0;        // A later request has all that an unanswered one had.
+  std::uint64_t policy_version = 0;  // Of the sender's tenant table.
+  Duration max_wait{};               // The broker holds the request while it has a queued demand and no new grant.
+  std::vector<TokenFlow> flows;      // Those with an unacknowledged change or an unmet demand.
 };
 
 // Sent by an arbiter that catches up. Returns one page of the gateways whose ids exceed `header.gateway`.

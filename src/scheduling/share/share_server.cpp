@@ -10,7 +10,7 @@ namespace tierq {
 
 ShareServer::ShareServer(NodeId self, MapClient& maps, const TenantTable& tenants, share::RaiseTracker& raises,
                          Storage& storage, rpc::Server& server, const std::function<bool(GroupId)>& is_synced)
-    : runtime_(maps.get_client().get_runtime()), tenants_(tenants), raises_(raises), pauses_(runtime_) {
+    : maps_(maps), runtime_(maps.get_client().get_runtime()), tenants_(tenants), raises_(raises), pauses_(runtime_) {
   for (const GroupId group : share::select_claim_groups(maps.get_map())) {
     arbiters_.emplace_back(self, group, maps, storage, is_synced);
     sequencers_.try_emplace(group, maps.get_map().disk_profile.get_unit_cost(),
@@ -37,6 +37,8 @@ ShareServer::ShareServer(NodeId self, MapClient& maps, const TenantTable& tenant
       });
   server.register_handler<share::WriteClaims>(
       [this](const share::WriteClaims& request, auto responder) { write_claims(request, responder); });
+  server.register_handler<share::ExchangeTokens>(
+      [this](const share::ExchangeTokens& request, auto responder) { exchange_tokens(request, responder); });
   server.register_handler<share::CopyClaims>([this](const share::CopyClaims& request, auto responder) {
     const Result<share::RateLimitArbiter*> arbiter = find_arbiter(request.header.group);
     responder.send_result(arbiter.ok() ? (*arbiter)->copy_claims(request) : arbiter.status());
@@ -73,8 +75,20 @@ void ShareServer::write_claims(const share::WriteClaims& request, const rpc::Res
   });
 }
 
+void ShareServer::exchange_tokens(const share::ExchangeTokens& request,
+                                  const rpc::Responder<share::ExchangeTokens>& responder) {
+  Status status = check_request_age();
+  if (status.ok()) status = find_arbiter(request.group).status();
+  if (!status.ok()) {
+    responder.send_error(status);
+    return;
+  }
+  brokers_.try_emplace(request.group, request.group, maps_, tenants_).first->second.exchange_tokens(request, responder);
+}
+
 // A write that waited in its socket through a pause would renew the lease of a gateway that has died since, and readers
-// would count that gateway's claims for another window. A report would take grants that nobody waits for.
+// would count that gateway's claims for another window. A report or an exchange would take grants that nobody waits
+// for.
 Status ShareServer::check_request_age() const {
   if (pauses_.get_recent_pause() < share::kRoundTimeout) return absl::OkStatus();
   return absl::UnavailableError("the node was paused for longer than the request's timeout");
@@ -85,6 +99,7 @@ Task<> ShareServer::run_maintenance() {
     co_await sleep_until(runtime_, runtime_.get_next_tick(2 * share::kRenewalInterval));
     for (auto& [group, sequencer] : sequencers_) sequencer.expire_clients(runtime_.now());
     raises_.update_limits(runtime_.now());
+    for (auto& [group, broker] : brokers_) broker.update_tenants();
     for (share::RateLimitArbiter& arbiter : arbiters_) arbiter.run_maintenance();
   }
 }

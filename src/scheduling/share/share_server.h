@@ -2,18 +2,19 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 
 #include "control/client/map_client.h"
 #include "net/rpc/server.h"
 #include "runtime/pause_detector.h"
-
+#include "scheduling/share/rate_limit/limit_broker.h"
 #include "scheduling/share/rate_limit/raise_tracker.h"
 #include "scheduling/share/rate_limit/rate_limit_arbiter.h"
 #include "tierq/qos/sequencer.h"
 
 namespace tierq {
 
-// A node's side of the tenant shares (docs/developers/scheduling.md): it runs sequencers and records the gateways'
+// A node's side of the tenant shares (docs/developers/scheduling.md): it runs sequencers and brokers, and records the
 // limit share claims.
 class ShareServer {
  public:
@@ -31,9 +32,11 @@ class ShareServer {
  private:
   Result<share::RateLimitArbiter*> find_arbiter(GroupId group);
   void write_claims(const share::WriteClaims& request, const rpc::Responder<share::WriteClaims>& responder);
+  void exchange_tokens(const share::ExchangeTokens& request, const rpc::Responder<share::ExchangeTokens>& responder);
   [[nodiscard]] Status check_request_age() const;
   Task<> run_maintenance();
 
+  MapClient& maps_;
   Runtime& runtime_;
   const TenantTable& tenants_;
   share::RaiseTracker& raises_;
@@ -42,6 +45,7 @@ class ShareServer {
   std::map<GroupId, qos::Sequencer> sequencers_;
 
   std::deque<share::RateLimitArbiter> arbiters_;
+  std::map<GroupId, share::LimitBroker> brokers_;  // Each from its first request on.
   TaskScope tasks_;
 };
 

@@ -84,6 +84,7 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
       estimated_price += (true_price - estimated_price) / 8;
     }
     link_.get_client().correct_estimate(*this, true_price, now());
+    pending_request.set_expected_price(state == State::kQueued ? Cost{} : true_price);
     state == State::kQueued ? link_.report_arrival(tenant) : link_.schedule_report();
   }
 
@@ -139,6 +140,7 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
 
   Task<Status> confirm_completion(TimePoint deadline) override {
     const qos::SequencerClient::FlowStatus& flow = link_.get_client().get_flow_status(tenant);
+    pending_request.set_expected_price({});
     is_completed_ = admission_.limit_shares_.try_charge_limit_share(tenant, price, flow.is_under_limit ? flow.share : 0,
                                                                     overtakes());
     if (!is_completed_) {
@@ -484,7 +486,7 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
       is_admitted = co_await ticket->signal.wait_until(refusal_time);
     ticket->record_wait(WaitCause::kCapacity, start_time);
   }
-  if (is_admitted) ticket->pending_request = limit_shares_.add_pending_request(tenant, ticket->price);
+  if (is_admitted) limit_shares_.add_pending_request(tenant, ticket->price, ticket->pending_request);
   update_stopwatch(/*lacks_limit_share=*/false);
 
   if (!tenants_.contains(tenant)) co_return make_unknown_tenant_status(tenant);

@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 
+#include "scheduling/share/rate_limit/broker_placement.h"
 #include "scheduling/share/share_cluster.h"
 
 namespace tierq::test {
@@ -254,16 +255,18 @@ std::uint64_t get_seed_count() {
 
 class LimitCampaignTest : public testing::TestWithParam<std::uint64_t> {};
 
-TEST_P(LimitCampaignTest, HoldsThroughRandomFaultsAndRecovers) {
-  Random random(GetParam());
-  const std::size_t gateway_count = 2 + random.draw_below(7);
+void run_campaign(std::uint64_t seed, std::size_t min_gateway_count) {
+  Random random(seed);
+  const std::size_t gateway_count = min_gateway_count + random.draw_below(7);
   std::deque<TestTenant> tenants;
   for (const double limit : {4.0, 60.0, 1000.0}) {
     tenants.push_back(make_saturating_tenant(limit, gateway_count));
     tenants.back().policy.burst = random.draw_duration(200ms, 2s);
     tenants.back().service_time = random.draw_duration(1ms, 100ms);
   }
-  ShareCluster cluster({.gateway_count = gateway_count, .seed = GetParam()}, tenants);
+  // With brokers, a tenant without a reservation has one, and this one has all members.
+  if (min_gateway_count > share::kMaxClaimingGatewayCount) tenants[1].policy.reservation = *tenants[1].policy.limit;
+  ShareCluster cluster({.gateway_count = gateway_count, .seed = seed}, tenants);
   const std::size_t host_count = cluster.get_gateway_host(gateway_count);
   while (cluster.now() < 40s) {
     cluster.run_for(random.draw_duration(1ms, 600ms));
@@ -283,6 +286,9 @@ TEST_P(LimitCampaignTest, HoldsThroughRandomFaultsAndRecovers) {
   expect_limits(cluster);
   EXPECT_GE(cluster.get_tenants()[2].history.sum_completions(cluster.now() - 10s, cluster.now()), 9000);
 }
+
+TEST_P(LimitCampaignTest, HoldsThroughRandomFaultsAndRecovers) { run_campaign(GetParam(), 2); }
+TEST_P(LimitCampaignTest, HoldsWithBrokers) { run_campaign(GetParam(), share::kMaxClaimingGatewayCount + 1); }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LimitCampaignTest, testing::Range<std::uint64_t>(0, get_seed_count()));
 

@@ -16,16 +16,19 @@ class RateLimitClientTest : public testing::Test {
   static constexpr std::size_t kGatewayCount = 4;
   static constexpr int kRequestUnits = 10;
 
-  explicit RateLimitClientTest(std::uint32_t format_version = kCurrentFormatVersion)
-      : cluster({.gateway_count = kGatewayCount, .format_version = format_version}, {}) {
+  // With `has_brokers`, idle gateways raise the count until all use brokers.
+  explicit RateLimitClientTest(std::uint32_t format_version = kCurrentFormatVersion, bool has_brokers = false)
+      : uses_brokers(has_brokers), cluster({.gateway_count = kGatewayCount, .format_version = format_version}, {}) {
     cluster.store_tenants({.version = 1, .changed = {{.id = kTenant, .policy = {.limit = 1000}}}});
     cluster.run_for(100ms);  // The gateways receive the map.
     start_clients({.limit = 1000}, 1);
+    if (uses_brokers) cluster.run_for(2 * share::kRenewalInterval);
   }
 
   void start_clients(const TenantPolicy& policy, std::uint64_t policy_version) {
-    for (std::size_t gateway = 0; gateway < kGatewayCount; ++gateway) {
-      clients.emplace_back(++last_gateway_id, cluster.get_maps(cluster.get_gateway_host(gateway)));
+    const std::size_t client_count = uses_brokers ? share::kMaxClaimingGatewayCount + 1 : kGatewayCount;
+    for (std::size_t index = 0; index < client_count; ++index) {
+      clients.emplace_back(++last_gateway_id, cluster.get_maps(cluster.get_gateway_host(index % kGatewayCount)));
       clients.back().set_policy_version(policy_version);
     }
     set_policy(policy);
@@ -46,6 +49,11 @@ class RateLimitClientTest : public testing::Test {
   SimProcess& get_gateway(std::size_t gateway) { return cluster.get_process(cluster.get_gateway_host(gateway)); }
 
   void set_policy(const TenantPolicy& policy) {
+    const TenantTable& table = cluster.get_tenant_table(0);
+    if (uses_brokers && table.find_by_id(kTenant)->policy != policy) {
+      cluster.store_tenants({.version = table.get_version() + 1, .changed = {{.id = kTenant, .policy = policy}}});
+      for (share::RateLimitClient& client : clients) client.set_policy_version(table.get_version());
+    }
     for (share::RateLimitClient& client : clients) client.set_tenant(kTenant, policy);
   }
 
@@ -70,6 +78,7 @@ class RateLimitClientTest : public testing::Test {
     }
   }
 
+  bool uses_brokers;
   ShareCluster cluster;
   std::deque<share::RateLimitClient> clients;
   TenantHistory history;
@@ -308,13 +317,18 @@ TEST_P(TwoChangesTest, ATenantGetsTheSecondLimitAtOnceAndPassesNoWindow) {
     ASSERT_GE(history.sum_completions(begin, begin + 2s), second) << to_seconds(begin);
 }
 
-// The parameters are whether the clock of the paused gateway stops too, and the length of the pause in seconds.
-class FrozenGatewayLimitTest : public RateLimitClientTest, public testing::WithParamInterface<std::tuple<bool, int>> {};
+// The parameters are whether the clock of the paused gateway stops too, the length of the pause in seconds, and whether
+// the gateways use brokers.
+class FrozenGatewayLimitTest : public testing::WithParamInterface<std::tuple<bool, int, bool>>,
+                               public RateLimitClientTest {
+ protected:
+  FrozenGatewayLimitTest() : RateLimitClientTest(kCurrentFormatVersion, std::get<2>(GetParam())) {}
+};
 INSTANTIATE_TEST_SUITE_P(, FrozenGatewayLimitTest,
-                         testing::Combine(testing::Bool(), testing::Values(4, 8, 11, 15, 22)));
+                         testing::Combine(testing::Bool(), testing::Values(4, 8, 11, 15, 22), testing::Bool()));
 
 TEST_P(FrozenGatewayLimitTest, TheLimitHoldsAfterTheGatewayResumes) {
-  const auto [is_clock_stopped, pause_seconds] = GetParam();
+  const auto [is_clock_stopped, pause_seconds, has_brokers] = GetParam();
   for (int count = 0; count < 100; ++count) tasks->spawn(send_requests(0, 1us, 2us));
   cluster.run_for(15s);
   is_clock_stopped ? get_gateway(0).freeze() : get_gateway(0).pause();
@@ -327,7 +341,7 @@ TEST_P(FrozenGatewayLimitTest, TheLimitHoldsAfterTheGatewayResumes) {
 
 // Requests have queued in the sockets of the gateway during its pause.
 TEST_P(FrozenGatewayLimitTest, TheLimitHoldsAfterAGatewayWithHeadroomResumes) {
-  const auto [is_clock_stopped, pause_seconds] = GetParam();
+  const auto [is_clock_stopped, pause_seconds, has_brokers] = GetParam();
   const TenantPolicy policy{.limit = 1000, .burst = 100ms};
   set_policy(policy);
   for (int count = 0; count < 12; ++count) tasks->spawn(send_requests(0, 1us, 2us));
@@ -341,12 +355,16 @@ TEST_P(FrozenGatewayLimitTest, TheLimitHoldsAfterAGatewayWithHeadroomResumes) {
   EXPECT_LE(history.get_max_window(), get_window_bound(policy));
 }
 
-// Changes the limit and restarts gateways and nodes at random, under a saturating load. The parameter is the seed.
-class RandomLimitChangeTest : public RateLimitClientTest, public testing::WithParamInterface<int> {};
-INSTANTIATE_TEST_SUITE_P(Seed, RandomLimitChangeTest, testing::Range(0, 20), testing::PrintToStringParamName());
+// Changes the limit and restarts gateways and nodes at random, under a saturating load. The parameters are the seed,
+// and whether the gateways use brokers.
+class RandomLimitChangeTest : public testing::WithParamInterface<std::tuple<int, bool>>, public RateLimitClientTest {
+ protected:
+  RandomLimitChangeTest() : RateLimitClientTest(kCurrentFormatVersion, std::get<1>(GetParam())) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seed, RandomLimitChangeTest, testing::Combine(testing::Range(0, 20), testing::Bool()));
 
 TEST_P(RandomLimitChangeTest, NoWindowPassesTheIntegralOfTheLimit) {
-  Random random(GetParam());
+  Random random(std::get<0>(GetParam()));
   std::vector<std::pair<Duration, double>> limits = {{0s, 1000}};
   std::string events;
   const auto start_full_load = [&] {
@@ -396,6 +414,70 @@ TEST_P(RandomLimitChangeTest, NoWindowPassesTheIntegralOfTheLimit) {
     max_ratio = std::max(max_ratio, ratio);
   }
   EXPECT_LE(max_ratio, 1) << "the window from " << to_seconds(worst_begin) << " s; " << events;
+}
+
+class BrokerClientTest : public RateLimitClientTest {
+ protected:
+  static constexpr std::size_t kBrokerNode = share::kMajority;
+
+  BrokerClientTest() : RateLimitClientTest(kCurrentFormatVersion, /*has_brokers=*/true) {}
+
+  // Charges one request at gateway 0, and sends its reply at `reply_time`.
+  Task<> send_deferred_reply(Duration reply_time) {
+    co_await clients[0].wait_for_limit_share(kTenant, kRequestUnits * cluster.get_map().disk_profile.get_unit_cost(),
+                                             kNever);
+    const std::shared_ptr<void> hold = clients[0].defer_reply(kTenant);
+    co_await sleep_for(get_gateway(0), reply_time - cluster.now());
+    history.completions.push_back({cluster.now(), kRequestUnits});
+  }
+};
+
+TEST_F(BrokerClientTest, NoIntervalHoldsMoreThanTheLimitForOneMoreSecond) {
+  start_load(1us, 2us);
+  cluster.run_for(15s);
+  for (Duration begin = 0s; begin < 15s; begin += 100ms) {
+    for (Duration length = 100ms; length < 10s; length += 100ms)
+      ASSERT_LE(history.sum_completions(begin, begin + length), (1000 * to_seconds(length + 1s)) + 1000);
+  }
+  EXPECT_GE(history.sum_completions(0s, 16s), 15'000);
+}
+
+TEST_F(BrokerClientTest, KeepsTheLimitAtClientsThatSeeRepliesWithVaryingDelay) {
+  start_load(1us, 200ms);
+  cluster.run_for(25s);
+  EXPECT_LE(history.get_max_window(), 11'000);
+  EXPECT_GE(history.get_max_window(), 10'900);
+}
+
+// The replies outlast many leases. In the second run, they also outlast the broker that has granted their tokens.
+class DeferredReplyTest : public BrokerClientTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(LosesBroker, DeferredReplyTest, testing::Bool());
+
+TEST_P(DeferredReplyTest, CountsWhenItIsSent) {
+  for (int count = 0; count < 100; ++count) tasks->spawn(send_deferred_reply(14s));
+  cluster.run_for(500ms);
+  if (GetParam()) cluster.crash_host(kBrokerNode);
+  start_load(1us, 2us);
+  cluster.run_for(25s);
+  EXPECT_GE(history.sum_completions(14s - 1ms, 14s + 1ms), 100 * kRequestUnits);
+  EXPECT_LE(history.get_max_window(), 11'000);
+  EXPECT_GE(history.get_max_window(), 10'500);
+}
+
+TEST_F(BrokerClientTest, ABrokerThatMissedALowerLimitLeavesTheTenantToItsSuccessor) {
+  const TenantPolicy lowered_policy{.limit = 300};
+  start_load(1us, 2us);
+  cluster.run_for(12s - cluster.now());
+  cluster.store_tenants({.version = 2, .changed = {{.id = kTenant, .policy = lowered_policy}}}, kBrokerNode + 1);
+  for (share::RateLimitClient& client : clients) {
+    client.set_policy_version(2);
+    client.set_tenant(kTenant, lowered_policy);
+  }
+  cluster.get_process(0).pause();  // Every majority now includes a member that has the change.
+  cluster.get_process(1).pause();
+  cluster.run_for(25s);
+  EXPECT_LE(history.get_max_window(13s), get_window_bound(lowered_policy));
+  EXPECT_GE(history.sum_completions(27s, 37s), 2900);
 }
 
 // Six members are cut off with gateway 0, and are replaced as after `node declare-lost`.

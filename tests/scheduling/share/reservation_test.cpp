@@ -102,6 +102,26 @@ TEST_F(ReservationTest, HoldsOnALossyNetwork) {
   finish_run();
 }
 
+// The first two members are the first broker and its successor. The last one is also the sequencer.
+class BrokerReservationTest : public testing::TestWithParam<std::tuple<std::size_t, bool>> {};
+INSTANTIATE_TEST_SUITE_P(FirstNodeAndPause, BrokerReservationTest,
+                         testing::Values(std::tuple(share::kMajority, false), std::tuple(share::kMajority, true),
+                                         std::tuple(kGroupSize - 2, false)));
+
+TEST_P(BrokerReservationTest, HoldsWhenTwoBrokersFail) {
+  const auto [first_node, is_pause] = GetParam();
+  constexpr std::size_t kGatewayCount = 12;
+  ShareCluster cluster({.gateway_count = kGatewayCount}, make_tenants(kGatewayCount));
+  cluster.run_for(kFaultTime);
+  for (const std::size_t node : {first_node, first_node + 1})
+    is_pause ? cluster.get_process(node).pause() : cluster.crash_host(node, CrashKind::kPowerLoss);
+  cluster.run_for(5s);
+  for (const std::size_t node : {first_node, first_node + 1})
+    is_pause ? cluster.get_process(node).resume() : cluster.restart_host(node);
+  cluster.run_for(kEndTime - cluster.now());
+  expect_reservations(cluster);
+}
+
 TEST(ReservationScaleTest, HoldsForATinyTenantOn64Gateways) {
   std::deque<TestTenant> tenants;
   for (const double load : {2.7, 30.0})

@@ -31,7 +31,11 @@ ShareCluster::ShareCluster(const ShareClusterConfig& config, std::deque<TestTena
   for (const GroupId group : share::select_claim_groups(map_)) {
     for (const DiskId disk : map_.groups[group].disks) is_member[disk.node] = true;
   }
+  TenantDelta table;
+  for (const TestTenant& tenant : tenants_)
+    table.changed.push_back({.id = static_cast<TenantId>(table.changed.size() + 1), .policy = tenant.policy});
   for (std::size_t host = 0; host < hosts_.size(); ++host) {
+    if (host < config.node_count && is_member[host]) hosts_[host].tenant_table.apply_delta(table);
     if (host >= config.node_count || is_member[host]) start_program(host);
   }
 }

@@ -43,6 +43,7 @@ class ShareCluster {
   [[nodiscard]] std::size_t get_gateway_host(std::size_t gateway) const { return config_.node_count + gateway; }
   SimProcess& get_process(std::size_t host) { return hosts_[host].process; }
   MapClient& get_maps(std::size_t host) { return hosts_[host].program->maps; }
+  const TenantTable& get_tenant_table(std::size_t node) { return hosts_[node].tenant_table; }
   SimDisk& get_disk(std::size_t host) { return hosts_[host].disk; }
   void crash_host(std::size_t host, CrashKind kind = CrashKind::kKill);
   void restart_host(std::size_t host);

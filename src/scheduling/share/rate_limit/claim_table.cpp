@@ -76,6 +76,7 @@ const ClaimTable::LeaseSummary& ClaimTable::summarize_leases(TimePoint now) {
       continue;
     }
     leases_.expiry = std::min(leases_.expiry, entry.hold_expiry);
+    if (is_broker_id(gateway)) continue;
     ++leases_.gateway_count;
     leases_.policy_version = std::max(leases_.policy_version, entry.policy_version);
   }
@@ -101,13 +102,14 @@ WriteClaims::Reply ClaimTable::read_claims(const WriteClaims& request, TimePoint
   }
   if (!request.list_peers) return reply;
   for (const auto& [gateway, entry] : gateways_) {
-    if (gateway == own->first) continue;
+    // A reader may keep an older claim of an omitted gateway from another member, which only overestimates the sum.
+    if (gateway == own->first || entry.claims.empty()) continue;
     GatewayClaims copy{.gateway = gateway, .sequence = entry.sequence, .remaining_hold = entry.hold_expiry - now};
     for (const TenantId tenant : request.tenants) {
       const auto claim = entry.claims.find(tenant);
       if (claim != entry.claims.end()) copy.claims.push_back(claim->second);
     }
-    reply.peers.push_back(std::move(copy));
+    if (!copy.claims.empty()) reply.peers.push_back(std::move(copy));
   }
   return reply;
 }

@@ -14,14 +14,19 @@ constexpr Duration kUnresponsiveTimeout = 500ms;
 void ClaimWriter::record_change(TenantId tenant, const LimitClaim& claim) {
   const auto last = tenant_changes_.find(tenant);
   if (last != tenant_changes_.end() && changes_.at(last->second).claim == claim) return;
-  changes_.erase(std::exchange(tenant_changes_[tenant], ++sequence_));
+  erase_change(std::exchange(tenant_changes_[tenant], ++sequence_));
   changes_[sequence_] = {tenant, sequence_, claim};
+  if (claim.limit_share > 0) ++claim_count_;
+}
+
+void ClaimWriter::erase_change(std::uint64_t sequence) {
+  if (const auto change = changes_.extract(sequence); change && change.mapped().claim.limit_share > 0) --claim_count_;
 }
 
 void ClaimWriter::remove_tenant(TenantId tenant) {
   // Dropping the change is enough for the arbiters that get a full copy later. The others keep a claim that nobody
   // reads, because tenant ids are never reused.
-  if (const auto change = tenant_changes_.extract(tenant)) changes_.erase(change.mapped());
+  if (const auto change = tenant_changes_.extract(tenant)) erase_change(change.mapped());
 }
 
 // Every gateway selects the same majority, so that its members see the same claims and their totals agree.

@@ -21,6 +21,8 @@ class ClaimWriter {
 
   void remove_tenant(TenantId tenant);
 
+  [[nodiscard]] bool has_claims() const { return claim_count_ > 0; }
+
   // When the next write is due even without a change, to renew the lease at every member.
   [[nodiscard]] TimePoint get_renewal_time() const { return renewal_time_; }
 
@@ -34,6 +36,7 @@ class ClaimWriter {
   using SlotSet = std::bitset<kGroupSize>;
 
   [[nodiscard]] NodeId get_member(std::uint32_t slot) const { return maps_.get_map().groups[group_].disks[slot].node; }
+  void erase_change(std::uint64_t sequence);
   SlotSet select_voters();
   void send_write(rpc::CallSet<WriteClaims>& calls, std::uint32_t slot, WriteClaims request, TimePoint start_time);
   void record_outcome(const rpc::CallSet<WriteClaims>::Outcome& outcome, TimePoint start_time);
@@ -44,6 +47,7 @@ class ClaimWriter {
   Runtime& runtime_;
   absl::btree_map<std::uint64_t, TenantClaim> changes_;      // Each tenant's latest change, by sequence.
   absl::btree_map<TenantId, std::uint64_t> tenant_changes_;  // The keys of `changes_`.
+  std::size_t claim_count_ = 0;                              // The entries of `changes_` that have limit share.
   std::uint64_t sequence_ = 0;
   std::array<std::uint64_t, kGroupSize> member_sequences_{};  // What each member is assumed to hold.
   SlotSet refusing_;                                          // The members whose last outcome was an error.

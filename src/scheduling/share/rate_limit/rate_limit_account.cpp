@@ -89,6 +89,8 @@ std::optional<Duration> RateLimitAccount::plan_change(TimePoint now) {
   for (std::size_t step = 0; step < qos::kProfileSize; ++step) {
     // An increase that did not fit would make other gateways' increases fail too.
     if (announced_[step] > std::max(bucket_.get_bounds()[step], usage[step])) return Duration::zero();
+    // Only `force_charge` takes the usage past the announced claim.
+    if (announced_[step] < std::min(usage[step], qos::kWholeLimitShare)) return Duration::zero();
     const LimitShare tolerance = step == 0 ? 0 : announced_[0] / kToleranceDivisor;
     has_excess = has_excess || announced_[step] > usage[step] + (2 * headroom_[step]) + required + tolerance;
   }

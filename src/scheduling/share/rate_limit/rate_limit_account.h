@@ -29,6 +29,9 @@ class RateLimitAccount {
   [[nodiscard]] Duration get_change_delay() const { return change_delay_; }
   [[nodiscard]] const qos::LimitBucket& get_bucket() const { return bucket_; }
   void record_reply(LimitShare amount, TimePoint time) { bucket_.record_reply(amount, time); }
+  void force_charge(LimitShare amount) { bucket_.force_charge(amount); }
+  void cancel_charge(LimitShare amount) { bucket_.cancel_charge(amount); }
+  LimitShare compute_available(TimePoint now) { return bucket_.compute_available(now); }
   void scale_history(double factor, TimePoint now) { bucket_.scale_history(factor, now); }
   [[nodiscard]] bool has_claim() const { return announced_[0] > 0; }
 

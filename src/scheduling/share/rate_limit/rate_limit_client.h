@@ -1,21 +1,44 @@
 #pragma once
 
-#include <absl/container/node_hash_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <functional>
 #include <list>
+#include <memory>
+#include <optional>
 
 #include "control/placement/tenant.h"
-#include "scheduling/share/rate_limit/rate_limit_session.h"
-#include "scheduling/share/rate_limit/window_limit.h"
+#include "scheduling/share/rate_limit/claim_holder.h"
+#include "scheduling/share/rate_limit/token_client.h"
 
 namespace tierq::share {
 
-// Makes one gateway's completions stay within its claims, which keeps every tenant's limit whatever the sequencers do.
+// Pays for each of one gateway's completions with a broker's tokens or, among few gateways, with its own claim. That
+// keeps every tenant's limit whatever the sequencers do.
 class RateLimitClient {
+  struct Entry;
+
  public:
   // Counts an admitted request as one that will need limit share, until it is destroyed.
-  using PendingRequest = std::shared_ptr<void>;
+  class PendingRequest {
+   public:
+    PendingRequest() = default;
+    PendingRequest(const PendingRequest&) = delete;
+    PendingRequest& operator=(const PendingRequest&) = delete;
+    ~PendingRequest();
+
+    // The gateway acquires tokens for `price` while the request runs. Set it to zero before the request's charge.
+    void set_expected_price(Cost price);
+
+   private:
+    friend class RateLimitClient;
+
+    RateLimitClient* client_ = nullptr;
+    std::shared_ptr<Entry> entry_;
+    Cost admitted_price_{};
+    Cost expected_price_{};
+  };
 
   // `maps` holds a map with groups, and outlives this object.
   RateLimitClient(GatewayId gateway, MapClient& maps);
@@ -25,15 +48,13 @@ class RateLimitClient {
   void set_policy_version(std::uint64_t version);
 
   // For the group at `index` of `select_claim_groups`.
-  void set_activity_hooks(std::size_t index, RateLimitSession::ActivityHooks hooks) {
-    sessions_[index].set_activity_hooks(std::move(hooks));
-  }
+  void set_activity_hooks(std::size_t index, RateLimitSession::ActivityHooks hooks);
 
   // The gateways that hold a lease, or 0 before the first reply.
-  [[nodiscard]] std::uint32_t get_gateway_count() const { return sessions_.front().get_gateway_count(); }
+  [[nodiscard]] std::uint32_t get_gateway_count() const { return claims_.get_session(0).get_gateway_count(); }
 
-  // Counts a completion if the claim has room for it. The reply must follow without a suspension. `share` is this
-  // gateway's part of the tenant's load, or 0 if the tenant uses about all of its limit. A reply that
+  // Counts a completion if the tokens or the claim have room for it. The reply must follow without a suspension.
+  // `share` is this gateway's part of the tenant's load, or 0 if the tenant uses about all of its limit. A reply that
   // `overtakes` waits only behind others that do.
   bool try_charge_limit_share(TenantId tenant, Cost price, double share, bool overtakes = false);
 
@@ -50,7 +71,8 @@ class RateLimitClient {
   // Waits behind the earlier callers until that ends. Yields false at `refusal_time`.
   Task<bool> wait_for_admission(TenantId tenant, TimePoint deadline, TimePoint refusal_time);
 
-  [[nodiscard]] PendingRequest add_pending_request(TenantId tenant, Cost price);
+  // `request` is unused, and is destroyed before this object.
+  void add_pending_request(TenantId tenant, Cost price, PendingRequest& request);
 
   // How long the disks have to hold the tenant's I/O back. It is positive only if this gateway alone has exceeded the
   // limit, so only if the claims fail.
@@ -60,57 +82,44 @@ class RateLimitClient {
   using WaitQueue = std::list<Signal*>;
 
   struct Entry {
-    RateLimitSession* session = nullptr;
-    RateLimitAccount* account = nullptr;
-    WindowLimit limit;
-    double limit_share_nanoseconds = 0;  // The price that `kWholeLimitShare` stands for in the account.
-    TimePoint limit_share_update_time;
-    Duration reply_margin{};
-    Cost reserved_price{};  // What the reservation may complete in one window.
+    std::shared_ptr<ClaimHolder::Entry> claim;
+    std::optional<double> limit;
     WaitQueue replies;
     std::ptrdiff_t overtaking_count = 0;  // They are the first of `replies`.
     WaitQueue admissions;
-    Cost waiting_price{};  // Of `replies`.
-    Cost pending_price{};
-    double share = 1;
-    bool is_active = false;  // In `active_`.
-
-    [[nodiscard]] LimitShare to_limit_share(Cost price) const;
-  };
-
-  struct ActiveTenant {
-    TenantId id = 0;
-    TimePoint scan_time;
+    Cost first_price{};                // Of the first of `replies`, once it has lacked tokens.
+    Cost pending_price{};              // The admitted prices of the pending requests.
+    Cost expected_price{};             // Their expected prices.
+    TimePoint refusal_start = kNever;  // Since when the first of `replies` has lacked tokens.
   };
 
   struct UnsentReply {
     TenantId tenant = 0;
-    LimitShare amount = 0;
+    LimitShare amount = 0;  // Of the gateway's own claim.
+    Cost token_price{};
     TimePoint charge_time;
   };
 
   Entry* find_limited_entry(TenantId tenant);
-  void update_limit_share(Entry& entry, TimePoint now) const;
-  void accept_raise(const RateLimitSession& session, const LimitRaise& raise);
+  void update_gateway_count();
   bool check_resume(TenantId tenant);
-  bool charge_limit_share(TenantId tenant, Entry& entry, Cost price);
-  void add_unsent_reply(TenantId tenant, LimitShare amount);
+  void update_demand(const Entry& entry);
+  bool charge_limit_share(Entry& entry, Cost price);
+  void add_unsent_reply(UnsentReply reply);
   void record_sent_replies();
   [[nodiscard]] bool lacks_limit_share(const Entry& entry, TimePoint deadline) const;
   Task<bool> wait_in_queue(const Entry& entry, WaitQueue& queue, WaitQueue::iterator next, TimePoint deadline,
                            std::function<bool()> try_proceed);
   void notify_waiters(TenantId tenant);
-  void set_headroom(Entry& entry, TimePoint now) const;
-  void scan_tenants();
 
   MapClient& maps_;
   Runtime& runtime_;
-  DiskProfile profile_;
-  std::deque<RateLimitSession> sessions_;
-  absl::node_hash_map<TenantId, std::shared_ptr<Entry>> entries_;  // A request keeps its entry alive.
-  std::vector<ActiveTenant> active_;
+  ClaimHolder claims_;
+  TokenClient tokens_;
+  std::uint32_t max_gateway_count_ = 0;
+  bool uses_brokers_ = false;
+  absl::flat_hash_map<TenantId, std::shared_ptr<Entry>> entries_;  // A request keeps its entry alive.
   std::deque<UnsentReply> unsent_replies_;
-  Timer scan_timer_;
   Timer reply_timer_;
 };
 

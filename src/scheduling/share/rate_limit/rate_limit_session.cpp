@@ -43,6 +43,10 @@ void RateLimitSession::start_renewals() {
   if (!std::exchange(is_started_, true)) tasks_.spawn(run_writes());
 }
 
+void RateLimitSession::set_needs_lease(bool needs_lease) {
+  if (!std::exchange(needs_lease_, needs_lease) && needs_lease) signal_.notify();
+}
+
 void RateLimitSession::remove_tenant(TenantId tenant) {
   entries_.erase(tenant);
   writer_.remove_tenant(tenant);
@@ -75,17 +79,31 @@ void RateLimitSession::revoke_claims() {
   for (auto& [tenant, entry] : entries_) entry.account.revoke_claim();
 }
 
+// The renewals go on for one more lease after the last claim, so that every member learns of its end.
+bool RateLimitSession::can_skip_renewal(TimePoint now) {
+  if (writer_.has_claims()) claim_time_ = now;
+  return !needs_lease_ && scheduled_.empty() && claim_time_ < now - kLeaseDuration &&
+         !(activity_hooks_.list_tenants && activity_hooks_.list_tenants());
+}
+
 Task<> RateLimitSession::run_writes() {
   for (;;) {
     while (co_await signal_.wait_until(std::min(due_time_, writer_.get_renewal_time()))) {
     }
+    if (can_skip_renewal(runtime_.now())) {
+      check_lease(runtime_.now());
+      co_await signal_.wait_until(activity_hooks_.list_tenants ? runtime_.get_next_tick(kRenewalInterval) : kNever);
+      continue;
+    }
     TimePoint start_time = runtime_.now();
+    write_start_time_ = start_time;
     std::vector<TenantId> tenants = announce_claims();
     // No claim changes again before these are committed, so an outage leaves the claims in effect as they are.
     while (!co_await commit_claims(tenants)) {
       co_await sleep_until(runtime_, start_time + kRetryDelay);
       start_time = runtime_.now();
     }
+    write_start_time_ = kNever;
     // Gateways that wrote in step would keep reaching the members in different orders.
     const Duration interval = get_urgent_interval(maps_.get_map());
     co_await sleep_until(runtime_, start_time + runtime_.get_random().draw_duration(interval, interval * 3 / 2));
@@ -140,6 +158,7 @@ Task<std::vector<WriteClaims::Reply>> RateLimitSession::write_claims(std::vector
   // After an outage of the members, the other gateways have not renewed their leases yet either.
   if (send_time >= lease_start_time_ + kLeaseDuration) gateway_count_ = 0;
   for (const WriteClaims::Reply& reply : replies) gateway_count_ = std::max(gateway_count_, reply.gateway_count);
+  if (on_renewal_) on_renewal_();
   // A member that knows fewer leases than another has not heard of every gateway.
   const auto complete = std::ranges::find_if(replies, [&](const WriteClaims::Reply& reply) {
     return reply.active_gateway_counts && reply.gateway_count == gateway_count_;
@@ -160,6 +179,10 @@ bool RateLimitSession::synchronize_policies(const std::vector<WriteClaims::Reply
   for (const WriteClaims::Reply& reply : replies) {
     gateway_version = std::max(gateway_version, reply.policy_version);
     member_version = std::max(member_version, reply.member_policy_version);
+  }
+  if (policy_version_ >= awaited_policy_version_ || member_version < awaited_policy_version_) {
+    awaited_policy_version_ = member_version;
+    stale_time_ = runtime_.now();
   }
   // Changes after the start of the lease do not prolong the wait.
   required_policy_version_ = std::min(required_policy_version_, member_version);

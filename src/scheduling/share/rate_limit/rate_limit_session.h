@@ -28,8 +28,14 @@ class RateLimitSession {
   };
   void set_activity_hooks(ActivityHooks hooks) { activity_hooks_ = std::move(hooks); }
 
+  // `hook` runs after each write that has renewed the lease.
+  void set_renewal_hook(std::function<void()> hook) { on_renewal_ = std::move(hook); }
+
   // The session sends nothing before the first call.
   void start_renewals();
+
+  // If not, the session renews its lease only while it has a claim or a list of active tenants.
+  void set_needs_lease(bool needs_lease);
 
   void set_policy_version(std::uint64_t version) { policy_version_ = version; }
 
@@ -44,6 +50,17 @@ class RateLimitSession {
   [[nodiscard]] TimePoint get_history_start() const { return history_start_; }
 
   [[nodiscard]] bool has_lease() const { return lease_expiry_ != kNever; }
+
+  // In the past if there is no lease.
+  [[nodiscard]] TimePoint get_lease_expiry() const { return has_lease() ? lease_expiry_ : TimePoint::min(); }
+
+  // Whether no write has succeeded for `kRoundTimeout`, or a member has had a newer tenant table for that long.
+  [[nodiscard]] bool is_failing(TimePoint now) const {
+    return write_start_time_ < now - kRoundTimeout || is_stale(now);
+  }
+  [[nodiscard]] bool is_stale(TimePoint now) const {
+    return policy_version_ < awaited_policy_version_ && stale_time_ < now - kRoundTimeout;
+  }
 
   // Revokes all claims if the lease has expired. Call before every use of an account's claim.
   void check_lease(TimePoint now) {
@@ -66,6 +83,7 @@ class RateLimitSession {
   };
 
   void revoke_claims();
+  bool can_skip_renewal(TimePoint now);
   Task<> run_writes();
   std::vector<TenantId> announce_claims();
   Task<std::vector<WriteClaims::Reply>> write_claims(std::vector<TenantId> tenants, bool list_peers);
@@ -78,6 +96,7 @@ class RateLimitSession {
   std::function<void(TenantId)> on_confirmed_;
   std::function<void(const LimitRaise&)> on_raise_;
   std::function<void(TenantId)> update_account_;
+  std::function<void()> on_renewal_;
   ActivityHooks activity_hooks_;
   ClaimWriter writer_;
   absl::node_hash_map<TenantId, Entry> entries_;
@@ -93,6 +112,11 @@ class RateLimitSession {
   TimePoint lease_expiry_ = kNever;            // `kNever` while there is no lease, and so no claim in effect.
   std::uint64_t revocation_count_ = 0;
   std::uint32_t gateway_count_ = 0;
+  TimePoint write_start_time_ = kNever;      // Of the first attempt at the current write.
+  TimePoint claim_time_ = TimePoint::min();  // When the session last had a claim.
+  TimePoint stale_time_;                     // When a member first reported `awaited_policy_version_`.
+  std::uint64_t awaited_policy_version_ = 0;
+  bool needs_lease_ = true;
   bool is_started_ = false;
   bool needs_raises_ = true;
   Signal signal_;
