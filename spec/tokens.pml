@@ -1,4 +1,4 @@
-// The tokens of docs/developers/scheduling.md, for one tenant, one gateway and one broker at a time. spec/share.pml shows that the claims of
+// The tokens of docs/developers/scheduling.md, for one tenant and one gateway's sessions. spec/share.pml shows that the claims of
 // all holders fit the limit. This model shows that the broker's account covers the gateway's replies: in no window do more of them leave the
 // gateway than the claim allows, although messages are lost, repeated and late, sessions expire, and replies leave long after their charge.
 //
@@ -76,7 +76,8 @@ inline end_gateway_session() {
   own.sent = 0;
   granted = 0;
 #endif
-  session++; incarnation = 0; lease_expiry = 0; own.returned = 0
+  session++; incarnation = 0; own.returned = 0;
+  lease_expiry = time + LEASE  // A session that gets no reply also ends.
 }
 
 #ifdef NO_INCARNATION
@@ -132,6 +133,9 @@ active proctype model() {
 #endif
      }
 
+  // Another gateway gets a token, and spends it at once.
+  :: d_step { SUM(recorded) + UNSETTLED < CAPACITY -> recorded[0]++; completions[0]++; assert(SUM(completions) <= CAPACITY) }
+
   // The broker. It keeps one session, so a new one waits for the end of the last.
   :: d_step {
        request_session > 0 && broker_expiry == 0 && broker_incarnation < MAX_INCARNATION && MATCHES(request_incarnation, 0) ->
@@ -147,6 +151,5 @@ active proctype model() {
        broker_expiry = time + LEASE;
        reply_session = request_session; reply_incarnation = broker_incarnation; reply_expiry = request_time + LEASE; reply_granted = broker_granted
      }
-  :: true
   od
 }
