@@ -1,6 +1,6 @@
 // The tokens of docs/developers/scheduling.md, for one tenant and one gateway's sessions. spec/share.pml shows that the claims of
 // all holders fit the limit. This model shows that the broker's account covers the gateway's replies: in no window do more of them leave the
-// gateway than the claim allows, although messages are lost, repeated and late, sessions expire, and replies leave long after their charge.
+// gateway than the claim allows, although messages are lost, repeated and late, sessions expire, the broker restarts, and replies leave long after their charge.
 //
 // Time passes in ticks. The network keeps any one earlier request and reply, and delivers each any number of times. The account stands for the
 // broker's and its successors'. A gateway whose session has expired reports its unsent replies as a debt, and MAX_DEBT_DELAY bounds the time
@@ -41,6 +41,8 @@ byte broker_incarnation;
 byte broker_expiry;  // 0 if there is no session.
 byte broker_granted;
 Totals seen;
+byte lost_count;  // The unsettled tokens of a broker that has restarted. Its claim counts them until `lost_expiry`, and for a window more.
+byte lost_expiry;
 
 // The network.
 byte request_session;
@@ -54,6 +56,7 @@ byte reply_granted;
 
 #define UNSETTLED (broker_granted - seen.sent - seen.returned)
 #define SUM(counts) (counts[0] + counts[1] + counts[2])
+#define HAS_ROOM (SUM(recorded) + UNSETTLED + lost_count < CAPACITY)
 #define MAX(first, second) (first > second -> first : second)
 
 #define SHIFT(counts) counts[2] = counts[1]; counts[1] = counts[0]; counts[0] = 0
@@ -100,6 +103,10 @@ active proctype model() {
        if
        :: broker_expiry == time -> end_broker_session()
        :: else
+       fi;
+       if
+       :: lost_expiry == time -> recorded[0] = recorded[0] + lost_count; lost_count = 0
+       :: else
        fi
      }
 
@@ -134,14 +141,18 @@ active proctype model() {
      }
 
   // Another gateway gets a token, and spends it at once.
-  :: d_step { SUM(recorded) + UNSETTLED < CAPACITY -> recorded[0]++; completions[0]++; assert(SUM(completions) <= CAPACITY) }
+  :: d_step { HAS_ROOM -> recorded[0]++; completions[0]++; assert(SUM(completions) <= CAPACITY) }
 
   // The broker. It keeps one session, so a new one waits for the end of the last.
   :: d_step {
        request_session > 0 && broker_expiry == 0 && broker_incarnation < MAX_INCARNATION && MATCHES(request_incarnation, 0) ->
        broker_session = request_session; broker_incarnation++; broker_expiry = time + LEASE
      }
-  :: d_step { broker_expiry > 0 && broker_granted < MAX_TOTAL && SUM(recorded) + UNSETTLED < CAPACITY -> broker_granted++ }
+  :: d_step {
+       broker_expiry > 0 && lost_expiry == 0 ->
+       lost_count = UNSETTLED; lost_expiry = broker_expiry; broker_granted = seen.sent + seen.returned; end_broker_session()
+     }
+  :: d_step { broker_expiry > 0 && broker_granted < MAX_TOTAL && HAS_ROOM -> broker_granted++ }
   :: d_step {
        IS_KNOWN && MATCHES(request_incarnation, broker_incarnation) && request.sent >= seen.sent && request.returned >= seen.returned ->
        broker_granted = MAX(broker_granted, request.spent + request.returned);

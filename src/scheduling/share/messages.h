@@ -37,11 +37,14 @@ inline constexpr Duration kRenewalInterval = 250ms;
 // The replies to one write must all arrive within this time.
 inline constexpr Duration kRoundTimeout = 400ms;
 
+// The same where brokers hold the claims. A member of version 0.7.0 forgets expired claims too early for it.
+inline constexpr Duration kBrokerRoundTimeout = 1s;
+
 // An arbiter counts claims in full for this long after a write. The last term covers clock drift.
 inline constexpr Duration kHoldDuration = kLeaseDuration + 50ms;
 
-// After this, a claim affects no window, even for a read that started `kRoundTimeout` ago.
-inline constexpr Duration kClaimLifetime = kHoldDuration + kRoundTimeout + qos::kPromiseWindow;
+// After this, a claim affects no window, even for a read that started `kBrokerRoundTimeout` ago.
+inline constexpr Duration kClaimLifetime = kHoldDuration + kBrokerRoundTimeout + qos::kPromiseWindow;
 
 // The shortest wait before a refused attempt is repeated.
 inline constexpr Duration kRetryDelay = 10ms;

@@ -170,24 +170,6 @@ class RateTest(TmpfsTest):
 
         self.assert_class_limit_holds(flap_links)
 
-    @expect_failure
-    def test_the_calls_for_limits_do_not_grow_with_the_gateway_count(self):
-        """Simulates 333 tenants, whose limits are about twice their loads."""
-        def measure_calls(gateway_count, has_limits):
-            text = (f'duration = "16s"\nseed = 1\ncluster = {{nodes = 12, disks_per_node = 24, clients = 2, gateways = '
-                    f'{gateway_count}}}\ndisk = {{io_time = "24ms", bandwidth = "4166666B/s"}}\n'
-                    'data = {size_scale = 256}\n')
-            for tier, reservation, limit, load in [("gold", 30, 50, 28), ("silver", 18, 40, 21), ("bronze", 5, 30, 14)]:
-                text += (f'[[tenants]]\nname = "{tier}"\ntier = "{tier}"\ncount = 111\ntenant_skew = 1.0\nkeys = 2000\n'
-                         f'reservation = "{reservation}%"\nload = "{load}%"\n' + f'limit = "{limit}%"\n' * has_limits)
-            (path := self.directory / "scenario.toml").write_text(text)
-            output_directory = self.directory / f"{gateway_count}-{has_limits}"
-            run_program(PROGRAM, "bench", path, "--runtime", "sim", "--out", output_directory, check=False)
-            return json.loads((output_directory / "report.json").read_text())["calls_per_request"]
-
-        few, many = (measure_calls(count, True) - measure_calls(count, False) for count in [8, 128])
-        self.assertLess(many, few + 1.5, "the calls per request that limits add")
-
 
 if __name__ == "__main__":
     unittest.main()

@@ -18,6 +18,9 @@ constexpr Duration kMaxBatchDelay = 25ms;
 // A prefetch is returned if the tenant has had no request for this long.
 constexpr Duration kPrefetchLifetime = 2 * kRenewalInterval;
 
+// A broker that is much slower than the other members is avoided for one to two of these.
+constexpr Duration kSlowBrokerDelay = 5s;
+
 constexpr int kMaxBackoffExponent = 5;
 
 }  // namespace
@@ -35,7 +38,7 @@ BrokerLink::BrokerLink(GroupId group, std::size_t slot, MapClient& maps, const s
       timer_(runtime_.get_timers(), [this] { send_exchange(); }) {}
 
 bool BrokerLink::check_usable(TimePoint now) {
-  return failure_time_ < now - kRoundTimeout &&
+  return now >= usable_time_ &&
          get_peer().check_responsive(std::max(kMinSilenceTimeout, 4 * io_time_) + (4 * round_trip_time_));
 }
 
@@ -87,18 +90,17 @@ void BrokerLink::set_demand(TenantId tenant, const TokenDemand& demand, TimePoin
   schedule_demand(flow, now);
 }
 
-// A running request needs its tokens only after its I/O.
+// A running request needs its tokens only after its I/O and a round trip.
 void BrokerLink::schedule_demand(const Flow& flow, TimePoint now) {
   const bool is_call_pending = sequence_ > std::max(answered_sequence_, first_sequence_ - 1);
   const Cost requested_price = is_call_pending ? flow.report.required_total - flow.granted_total : Cost{};
   const Cost covered_price = flow.get_balance() + std::max(requested_price, Cost{});
-  const bool has_lease = now < lease_expiry_;
   if (flow.demand.waiting_price > Cost{} &&
-      (covered_price < flow.demand.first_price || (!is_call_pending && !has_lease) ||
+      (covered_price < flow.demand.first_price || (!is_call_pending && !has_lease(now)) ||
        (requested_price > Cost{} && !flow.report.has_waiting_reply && flow.is_exhausted(now)))) {
     schedule_exchange(now);
   } else if (covered_price < flow.get_required_price(now)) {
-    schedule_exchange(now + std::clamp(io_time_ - (2 * round_trip_time_), Duration{}, kMaxBatchDelay));
+    schedule_exchange(now + std::min(io_time_, kMaxBatchDelay));
   }
 }
 
@@ -187,6 +189,18 @@ Duration BrokerLink::get_max_wait() const {
   return std::clamp(8 * round_trip_time_, 2 * kRetryDelay, kRenewalInterval);
 }
 
+// A delay that most members share is the gateway's or the network's, and a second claim would only add to it.
+bool BrokerLink::is_slower_than_group() const {
+  const Duration excess = round_trip_time_ - std::max(kMinSilenceTimeout, 2 * io_time_);
+  const auto is_faster = [&](DiskId disk) {
+    const Duration time = maps_.get_node_peer(disk.node).get_round_trip_time();
+    return time > Duration{} && 8 * time < excess;
+  };
+  return excess > Duration{} &&
+         std::cmp_greater_equal(std::ranges::count_if(maps_.get_map().groups[group_].disks, is_faster), kMajority) &&
+         !is_faster(maps_.get_map().groups[group_].disks[slot_]);
+}
+
 // One request may follow an unanswered one after two round trips, since the broker may hold that one. Each further
 // request, like each after a failure, waits twice as long as the last.
 void BrokerLink::update_timer() {
@@ -250,8 +264,13 @@ void BrokerLink::accept_outcome(std::uint32_t index, Result<ExchangeTokens::Repl
     const Duration sample = std::clamp(now - call.send_time - reply->wait, Duration{}, kLeaseDuration);
     round_trip_time_ += (sample - round_trip_time_) / (sample > round_trip_time_ ? 4 : 8);
   }
-  if (!reply.ok() || reply->is_unavailable) failure_time_ = now;
-  failure_count_ = failure_time_ == now ? std::min(failure_count_ + 1, kMaxBackoffExponent) : 0;
+  const bool has_failed = !reply.ok() || reply->is_unavailable;
+  failure_count_ = has_failed ? std::min(failure_count_ + 1, kMaxBackoffExponent) : 0;
+  if (has_failed) usable_time_ = std::max(usable_time_, now + kRoundTimeout);
+  if (now >= usable_time_ && is_slower_than_group()) {
+    usable_time_ = now + runtime_.get_random().draw_duration(kSlowBrokerDelay, 2 * kSlowBrokerDelay);
+    round_trip_time_ /= 2;
+  }
 
   if (call.sequence < first_sequence_ || !reply.ok()) {
     // The next request repeats all that this one had.

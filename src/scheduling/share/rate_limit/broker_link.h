@@ -48,6 +48,8 @@ class BrokerLink {
     }
   }
 
+  [[nodiscard]] bool has_lease(TimePoint now) const { return now < lease_expiry_; }
+
   // Replaces the tenant's demand. Tokens beyond it are returned.
   void set_demand(TenantId tenant, const TokenDemand& demand, TimePoint now);
 
@@ -105,6 +107,7 @@ class BrokerLink {
   void schedule_demand(const Flow& flow, TimePoint now);
   void schedule_exchange(TimePoint time);
   [[nodiscard]] Duration get_max_wait() const;
+  [[nodiscard]] bool is_slower_than_group() const;
   void update_timer();
   void send_exchange();
   void accept_outcome(std::uint32_t index, Result<ExchangeTokens::Reply>&& reply);
@@ -132,7 +135,7 @@ class BrokerLink {
   std::array<Call, 8> calls_;  // By sequence.
   TimePoint send_time_ = TimePoint::min();
   TimePoint due_time_ = kNever;
-  TimePoint failure_time_ = TimePoint::min();
+  TimePoint usable_time_ = TimePoint::min();  // The gateway prefers other brokers before this.
   int failure_count_ = 0;       // Since the last useful reply.
   Duration round_trip_time_{};  // Smoothed, without the time for which the broker has held a request.
   Timer timer_;

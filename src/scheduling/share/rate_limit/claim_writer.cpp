@@ -48,7 +48,7 @@ void ClaimWriter::send_write(rpc::CallSet<WriteClaims>& calls, std::uint32_t slo
     request.changes.claims.push_back(change->second);
   }
   if (const std::optional<Duration> offset = clock_offsets_[slot])
-    request.member_deadline = start_time.time_since_epoch() + *offset + kRoundTimeout;
+    request.member_deadline = start_time.time_since_epoch() + *offset + round_timeout_;
   calls.start_call(slot, peer, request);
 }
 
@@ -65,7 +65,7 @@ Task<std::vector<WriteClaims::Reply>> ClaimWriter::write_claims(WriteClaims requ
   request.header = {group_, maps_.get_map().get_group_epoch(group_), gateway_};
   const TimePoint start_time = runtime_.now();
   const auto is_current = [&] {
-    return runtime_.now() < start_time + kRoundTimeout &&
+    return runtime_.now() < start_time + round_timeout_ &&
            maps_.get_map().get_group_epoch(group_) == request.header.epoch;
   };
   if (renewal_calls_) {
@@ -90,8 +90,8 @@ Task<std::vector<WriteClaims::Reply>> ClaimWriter::write_claims(WriteClaims requ
       if (targets[slot]) send_write(calls, slot, request, start_time);
     }
     const TimePoint now = runtime_.now();
-    const TimePoint retransmission_time =
-        now + std::max({kRetryDelay / 2, 2 * round_trip_time_, (now - start_time) / 4});
+    const Duration timeout = std::max({kRetryDelay / 2, 2 * round_trip_time_, (now - start_time) / 4, backoff_});
+    const TimePoint retransmission_time = std::min(now + timeout, start_time + round_timeout_);
     while (auto outcome = co_await calls.wait_for_outcome(retransmission_time)) {
       record_outcome(*outcome, start_time);
       if (!is_current()) co_return {};
@@ -103,12 +103,16 @@ Task<std::vector<WriteClaims::Reply>> ClaimWriter::write_claims(WriteClaims requ
       replies.push_back(*std::move(reply));
       // The last reply of a round has often waited for a retransmission, so the estimate uses the median one.
       if (replies.size() == (kMajority + 1) / 2) {
-        round_trip_time_ += (std::min(runtime_.now() - start_time, kRoundTimeout / 8) - round_trip_time_) / 8;
+        round_trip_time_ += (runtime_.now() - start_time - round_trip_time_) / 8;
       }
       if (replies.size() < kMajority) continue;
       voter_count_ = get_read_reply_count(std::ranges::count(replies, true, &WriteClaims::Reply::lacks_lease));
-      if (replies.size() >= voter_count_) co_return replies;
+      if (replies.size() < voter_count_) continue;
+      // The estimate takes many rounds to follow a longer delay.
+      backoff_ = std::min(backoff_, 2 * (runtime_.now() - start_time));
+      co_return replies;
     }
+    backoff_ = calls.get_pending_count() > 0 ? std::min(2 * timeout, round_timeout_) : Duration{};
     // After the selected majority has failed, the other members are asked without a delay.
     if ((targets | accepted).all()) co_await sleep_until(runtime_, retransmission_time);
   }

@@ -21,13 +21,15 @@ class ClaimWriter {
 
   void remove_tenant(TenantId tenant);
 
+  void set_round_timeout(Duration timeout) { round_timeout_ = timeout; }
+  [[nodiscard]] Duration get_round_trip_time() const { return round_trip_time_; }
   [[nodiscard]] bool has_claims() const { return claim_count_ > 0; }
 
   // When the next write is due even without a change, to renew the lease at every member.
   [[nodiscard]] TimePoint get_renewal_time() const { return renewal_time_; }
 
   // Returns the replies of a majority that holds every recorded change, at one group epoch, each with a total for every
-  // one of `request.tenants`. Returns none if that takes longer than `kRoundTimeout`. It takes more replies if members
+  // one of `request.tenants`. Returns none if that takes longer than the round timeout. It takes more replies if members
   // lack their membership lease, because the group may have gone on without them. Sets the request's header and
   // changes. One call runs at a time.
   Task<std::vector<WriteClaims::Reply>> write_claims(WriteClaims request);
@@ -54,6 +56,8 @@ class ClaimWriter {
   std::size_t voter_count_ = kMajority;                       // The replies that the last round needed.
   TimePoint renewal_time_ = TimePoint::min();
   Duration round_trip_time_{};  // Smoothed, and including the members' syncs.
+  Duration round_timeout_ = kRoundTimeout;
+  Duration backoff_{};  // The least wait for a retransmission. It doubles while members are silent, across rounds too.
 
   // Each member's clock when it received the latest answered write, less the start of that round.
   std::array<std::optional<Duration>, kGroupSize> clock_offsets_;

@@ -50,6 +50,7 @@ LimitBroker::LimitBroker(GroupId group, MapClient& maps, const TenantTable& tena
       retry_timer_(runtime_.get_timers(), [this] { serve_queues(); }) {
   // The first write then waits for the event loop, and carries the first claims.
   claim_session_.set_needs_lease(false);
+  claim_session_.set_round_timeout(kBrokerRoundTimeout);
   claim_session_.start_renewals();
 }
 

@@ -53,8 +53,10 @@ void RateLimitClient::update_gateway_count() {
   if (uses_brokers_ || max_gateway_count_ <= kMaxClaimingGatewayCount || !maps_.get_map().is_upgrade_finalized())
     return;
   uses_brokers_ = true;
-  for (std::size_t index = 1; index < claims_.get_session_count(); ++index)
-    claims_.get_session(index).set_needs_lease(false);
+  for (std::size_t index = 0; index < claims_.get_session_count(); ++index) {
+    claims_.get_session(index).set_needs_lease(index == 0);
+    claims_.get_session(index).set_round_timeout(kBrokerRoundTimeout);
+  }
 }
 
 // With brokers, only the first group has a lease of every gateway.
@@ -131,12 +133,10 @@ bool RateLimitClient::charge_limit_share(Entry& entry, Cost price) {
   }
   if (tokens_.try_spend(tenant, price)) {
     entry.first_price = {};
-    entry.refusal_start = kNever;
     add_unsent_reply({.tenant = tenant, .token_price = price});
     return true;
   }
   entry.first_price = price;
-  entry.refusal_start = std::min(entry.refusal_start, runtime_.now());
   if (!entry.replies.empty()) update_demand(entry);
   return false;
 }
@@ -200,7 +200,6 @@ Task<bool> RateLimitClient::wait_for_limit_share(TenantId tenant, Cost price, Ti
   const absl::Cleanup stop_waiting = [&] {
     entry->claim->waiting_price -= price;
     entry->overtaking_count -= overtakes ? 1 : 0;
-    if (entry->replies.empty()) entry->refusal_start = kNever;
     update_demand(*entry);
   };
   if (!entry->replies.empty()) update_demand(*entry);
@@ -210,12 +209,12 @@ Task<bool> RateLimitClient::wait_for_limit_share(TenantId tenant, Cost price, Ti
 
 bool RateLimitClient::lacks_limit_share(const Entry& entry, TimePoint deadline) const {
   const TimePoint now = runtime_.now();
+  if (uses_brokers_ && tokens_.is_stalled(entry.claim->tenant)) return true;
   if (entry.replies.empty()) return false;
   const TimePoint end_time = std::clamp(deadline, now, now + kMaxAdmissionLead);
   if (uses_brokers_) {
     const TenantId tenant = entry.claim->tenant;
-    return entry.refusal_start < now - kLeaseDuration ||
-           (tokens_.is_exhausted(tenant) && entry.pending_price >= tokens_.estimate_spending(tenant, end_time - now));
+    return tokens_.is_exhausted(tenant) && entry.pending_price >= tokens_.estimate_spending(tenant, end_time - now);
   }
   if (!entry.claim->session->has_lease()) return true;
   const qos::LimitBucket& bucket = entry.claim->account->get_bucket();

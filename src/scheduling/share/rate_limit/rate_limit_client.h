@@ -90,7 +90,6 @@ class RateLimitClient {
     Cost first_price{};                // Of the first of `replies`, once it has lacked tokens.
     Cost pending_price{};              // The admitted prices of the pending requests.
     Cost expected_price{};             // Their expected prices.
-    TimePoint refusal_start = kNever;  // Since when the first of `replies` has lacked tokens.
   };
 
   struct UnsentReply {

@@ -37,6 +37,8 @@ class RateLimitSession {
   // If not, the session renews its lease only while it has a claim or a list of active tenants.
   void set_needs_lease(bool needs_lease);
 
+  void set_round_timeout(Duration timeout) { writer_.set_round_timeout(timeout); }
+
   void set_policy_version(std::uint64_t version) { policy_version_ = version; }
 
   // Creates the account on first use. The reference is valid until `remove_tenant`.
@@ -54,10 +56,12 @@ class RateLimitSession {
   // In the past if there is no lease.
   [[nodiscard]] TimePoint get_lease_expiry() const { return has_lease() ? lease_expiry_ : TimePoint::min(); }
 
-  // Whether no write has succeeded for `kRoundTimeout`, or a member has had a newer tenant table for that long.
+  // Whether a write is taking much longer than usual, or `is_stale`.
   [[nodiscard]] bool is_failing(TimePoint now) const {
-    return write_start_time_ < now - kRoundTimeout || is_stale(now);
+    return write_start_time_ < now - kRoundTimeout - (4 * writer_.get_round_trip_time()) || is_stale(now);
   }
+
+  // Whether a member has had a newer tenant table for `kRoundTimeout`.
   [[nodiscard]] bool is_stale(TimePoint now) const {
     return policy_version_ < awaited_policy_version_ && stale_time_ < now - kRoundTimeout;
   }

@@ -73,6 +73,9 @@ bool TokenClient::try_spend(TenantId tenant, Cost price) {
   Entry& entry = entries_.at(tenant);
   if (entry.link == nullptr) return false;
   entry.link->check_lease(now);
+  ClaimGroup& group = get_group(tenant);
+  if (entry.link->has_lease(now) || group.refusal_time < now - kRenewalInterval) group.refusal_start = now;
+  group.refusal_time = now;
   if (!entry.link->try_spend(tenant, price, now)) return false;
   entry.spending_rate = entry.get_spending_rate(now) + (qos::to_double(price) / kRateSmoothingSeconds);
   entry.spend_time = now;
@@ -94,6 +97,12 @@ void TokenClient::record_sent(TenantId tenant, Cost price) {
 bool TokenClient::is_exhausted(TenantId tenant) const {
   const BrokerLink* link = entries_.at(tenant).link;
   return link != nullptr && link->is_exhausted(tenant, runtime_.now());
+}
+
+bool TokenClient::is_stalled(TenantId tenant) const {
+  const ClaimGroup& group = groups_[get_shard_index(tenant, groups_.size())];
+  const TimePoint now = runtime_.now();
+  return group.refusal_time > now - kRenewalInterval && group.refusal_start < group.refusal_time - kRoundTimeout;
 }
 
 Cost TokenClient::estimate_spending(TenantId tenant, Duration duration) const {

@@ -37,6 +37,10 @@ class TokenClient {
 
   [[nodiscard]] bool is_exhausted(TenantId tenant) const;
 
+  // Whether replies of the tenant's claim group wait, and no broker has given a lease for `kRoundTimeout`. More work
+  // would then only lengthen the delays that are the likely cause.
+  [[nodiscard]] bool is_stalled(TenantId tenant) const;
+
   // At the recent rate.
   [[nodiscard]] Cost estimate_spending(TenantId tenant, Duration duration) const;
 
@@ -53,6 +57,8 @@ class TokenClient {
   struct ClaimGroup {
     GroupId id = 0;
     std::array<std::unique_ptr<BrokerLink>, kGroupSize> links;  // By slot, from their first use on.
+    TimePoint refusal_start;  // Of the calls of `try_spend` that have found no lease.
+    TimePoint refusal_time = TimePoint::min();  // Of the latest call.
   };
 
   ClaimGroup& get_group(TenantId tenant) { return groups_[get_shard_index(tenant, groups_.size())]; }
