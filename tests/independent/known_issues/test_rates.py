@@ -2,13 +2,12 @@
 
 import contextlib
 import http.client
-import json
 import random
 import re
 import time
 import unittest
 
-from harness import (HOST, KIB, MIB, PROGRAM, S3_PORT, S3Client, TmpfsTest, expect_failure, require_condition, run_nft,
+from harness import (HOST, KIB, MIB, S3_PORT, S3Client, TmpfsTest, expect_failure, require_condition, run_nft,
                      run_program)
 from load import WINDOW_DURATION, Load, count_by_window, start_load
 

@@ -15,11 +15,12 @@ std::deque<TestTenant> make_tenants(bool has_limits) {
   std::deque<TestTenant> tenants;
   for (int rank = 1; rank <= 60; ++rank) {
     const double load = 855.0 / rank;
-    tenants.push_back({.policy = {.reservation = 1.1 * load, .limit = has_limits ? std::optional(2 * load) : std::nullopt},
-                       .load = load / kGatewayCount,
-                       .large_fraction = 0.3,
-                       .large_units = 11,
-                       .service_time = 20ms});
+    tenants.push_back(
+        {.policy = {.reservation = 1.1 * load, .limit = has_limits ? std::optional(2 * load) : std::nullopt},
+         .load = load / kGatewayCount,
+         .large_fraction = 0.3,
+         .large_units = 11,
+         .service_time = 20ms});
   }
   return tenants;
 }
@@ -74,10 +75,11 @@ TEST(BrokerTest, ADelayAddsFewCalls) {
 
 TEST(BrokerTest, AGatewayRenewsOneLeaseWhateverTheGroupCount) {
   const auto count_calls = [](std::size_t group_count) {
-    ShareCluster cluster({.gateway_count = kGatewayCount, .group_count = group_count}, {});
+    ShareCluster cluster({.node_count = kGroupSize, .gateway_count = kGatewayCount, .group_count = group_count}, {});
     cluster.run_for(100ms);
     for (std::size_t gateway = 0; gateway < kGatewayCount; ++gateway) {
-      for (TenantId tenant = 1; tenant <= 20; ++tenant) cluster.get_admission(gateway).set_tenant(tenant, {.limit = 100});
+      for (TenantId tenant = 1; tenant <= 20; ++tenant)
+        cluster.get_admission(gateway).set_tenant(tenant, {.limit = 100});
     }
     cluster.run_for(3s);
     return measure_period(cluster, 2s).calls_per_second;

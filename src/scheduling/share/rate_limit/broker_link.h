@@ -136,8 +136,8 @@ class BrokerLink {
   TimePoint send_time_ = TimePoint::min();
   TimePoint due_time_ = kNever;
   TimePoint usable_time_ = TimePoint::min();  // The gateway prefers other brokers before this.
-  int failure_count_ = 0;       // Since the last useful reply.
-  Duration round_trip_time_{};  // Smoothed, without the time for which the broker has held a request.
+  int failure_count_ = 0;                     // Since the last useful reply.
+  Duration round_trip_time_{};                // Smoothed, without the time for which the broker has held a request.
   Timer timer_;
 };
 

@@ -1,5 +1,7 @@
 #include "scheduling/share/rate_limit/claim_writer.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "control/placement/quorums.h"
 
 namespace tierq::share {
@@ -39,8 +41,9 @@ ClaimWriter::SlotSet ClaimWriter::select_voters() {
   return voters.count() < voter_count_ ? ~SlotSet() : voters;
 }
 
-void ClaimWriter::send_write(rpc::CallSet<WriteClaims>& calls, std::uint32_t slot, WriteClaims request,
+void ClaimWriter::send_write(rpc::CallSet<WriteClaims>& calls, std::uint32_t tag, WriteClaims request,
                              TimePoint start_time) {
+  const std::uint32_t slot = tag % kGroupSize;
   rpc::Peer& peer = maps_.get_node_peer(get_member(slot));
   if (!peer.check_responsive(kUnresponsiveTimeout)) return;
   request.changes = {.base_sequence = member_sequences_[slot], .sequence = sequence_};
@@ -49,16 +52,35 @@ void ClaimWriter::send_write(rpc::CallSet<WriteClaims>& calls, std::uint32_t slo
   }
   if (const std::optional<Duration> offset = clock_offsets_[slot])
     request.member_deadline = start_time.time_since_epoch() + *offset + round_timeout_;
-  calls.start_call(slot, peer, request);
+  calls.start_call(tag, peer, request);
 }
 
 void ClaimWriter::record_outcome(const rpc::CallSet<WriteClaims>::Outcome& outcome, TimePoint start_time) {
-  const auto& [slot, reply] = outcome;
+  const auto& [tag, reply] = outcome;
+  const std::uint32_t slot = tag % kGroupSize;
   refusing_[slot] = !reply.ok();
   if (reply.ok() && !reply->is_late) member_sequences_[slot] = reply->sequence;
   if (const std::optional<Duration> time = reply.ok() ? reply->member_time : std::nullopt)
     clock_offsets_[slot] = *time - start_time.time_since_epoch();
   if (absl::IsFailedPrecondition(reply.status())) maps_.synchronize_with(get_member(slot));
+}
+
+// Returns the voters. The other members get only the renewals.
+ClaimWriter::SlotSet ClaimWriter::start_round(const WriteClaims& request, TimePoint start_time) {
+  if (renewal_calls_) {
+    while (const auto outcome = renewal_calls_->take_outcome()) record_outcome(*outcome, renewal_start_time_);
+  }
+  const SlotSet voters = select_voters();
+  if (start_time < renewal_time_) return voters;
+  renewal_time_ = start_time + runtime_.get_random().draw_duration(kRenewalInterval * 3 / 4, kRenewalInterval);
+  renewal_start_time_ = start_time;
+  renewal_calls_ = std::make_unique<rpc::CallSet<WriteClaims>>(maps_.get_client());
+  const WriteClaims renewal{
+      .header = request.header, .policy_version = request.policy_version, .active_tenants = request.active_tenants};
+  for (std::uint32_t slot = 0; slot < kGroupSize; ++slot) {
+    if (!voters[slot]) send_write(*renewal_calls_, slot, renewal, start_time);
+  }
+  return voters;
 }
 
 Task<std::vector<WriteClaims::Reply>> ClaimWriter::write_claims(WriteClaims request) {
@@ -68,48 +90,37 @@ Task<std::vector<WriteClaims::Reply>> ClaimWriter::write_claims(WriteClaims requ
     return runtime_.now() < start_time + round_timeout_ &&
            maps_.get_map().get_group_epoch(group_) == request.header.epoch;
   };
-  if (renewal_calls_) {
-    while (const auto outcome = renewal_calls_->take_outcome()) record_outcome(*outcome, renewal_start_time_);
-  }
-  SlotSet targets = select_voters();
-  if (start_time >= renewal_time_) {
-    renewal_time_ = start_time + runtime_.get_random().draw_duration(kRenewalInterval * 3 / 4, kRenewalInterval);
-    renewal_start_time_ = start_time;
-    renewal_calls_ = std::make_unique<rpc::CallSet<WriteClaims>>(maps_.get_client());
-    const WriteClaims renewal{
-        .header = request.header, .policy_version = request.policy_version, .active_tenants = request.active_tenants};
-    for (std::uint32_t slot = 0; slot < kGroupSize; ++slot) {
-      if (!targets[slot]) send_write(*renewal_calls_, slot, renewal, start_time);
-    }
-  }
-
+  SlotSet targets = start_round(request, start_time);
   rpc::CallSet<WriteClaims> calls(maps_.get_client());
   std::vector<WriteClaims::Reply> replies;
+  absl::InlinedVector<TimePoint, 4> send_times;  // By attempt.
+  Duration median_time{};                        // Of the calls of a majority.
   for (SlotSet accepted; is_current(); targets = ~accepted) {
     for (std::uint32_t slot = 0; slot < kGroupSize; ++slot) {
-      if (targets[slot]) send_write(calls, slot, request, start_time);
+      if (targets[slot])
+        send_write(calls, static_cast<std::uint32_t>(send_times.size() * kGroupSize) + slot, request, start_time);
     }
-    const TimePoint now = runtime_.now();
+    const TimePoint now = send_times.emplace_back(runtime_.now());
     const Duration timeout = std::max({kRetryDelay / 2, 2 * round_trip_time_, (now - start_time) / 4, backoff_});
     const TimePoint retransmission_time = std::min(now + timeout, start_time + round_timeout_);
     while (auto outcome = co_await calls.wait_for_outcome(retransmission_time)) {
       record_outcome(*outcome, start_time);
       if (!is_current()) co_return {};
-      auto& [slot, reply] = *outcome;
+      auto& [tag, reply] = *outcome;
+      const std::uint32_t slot = tag % kGroupSize;
       if (!reply.ok() || reply->is_late || accepted[slot] || reply->sequence < sequence_) continue;
       if (reply->totals.size() != request.tenants.size()) continue;
       accepted.set(slot);
       reply->lacks_lease |= !maps_.trusts_lease(get_member(slot));
       replies.push_back(*std::move(reply));
-      // The last reply of a round has often waited for a retransmission, so the estimate uses the median one.
       if (replies.size() == (kMajority + 1) / 2) {
-        round_trip_time_ += (runtime_.now() - start_time - round_trip_time_) / 8;
+        median_time = runtime_.now() - send_times[tag / kGroupSize];
+        round_trip_time_ += (median_time - round_trip_time_) / 8;
       }
       if (replies.size() < kMajority) continue;
       voter_count_ = get_read_reply_count(std::ranges::count(replies, true, &WriteClaims::Reply::lacks_lease));
       if (replies.size() < voter_count_) continue;
-      // The estimate takes many rounds to follow a longer delay.
-      backoff_ = std::min(backoff_, 2 * (runtime_.now() - start_time));
+      backoff_ = std::min(backoff_, 2 * median_time);
       co_return replies;
     }
     backoff_ = calls.get_pending_count() > 0 ? std::min(2 * timeout, round_timeout_) : Duration{};

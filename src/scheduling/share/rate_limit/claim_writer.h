@@ -29,8 +29,8 @@ class ClaimWriter {
   [[nodiscard]] TimePoint get_renewal_time() const { return renewal_time_; }
 
   // Returns the replies of a majority that holds every recorded change, at one group epoch, each with a total for every
-  // one of `request.tenants`. Returns none if that takes longer than the round timeout. It takes more replies if members
-  // lack their membership lease, because the group may have gone on without them. Sets the request's header and
+  // one of `request.tenants`. Returns none if that takes longer than the round timeout. It takes more replies if
+  // members lack their membership lease, because the group may have gone on without them. Sets the request's header and
   // changes. One call runs at a time.
   Task<std::vector<WriteClaims::Reply>> write_claims(WriteClaims request);
 
@@ -40,7 +40,10 @@ class ClaimWriter {
   [[nodiscard]] NodeId get_member(std::uint32_t slot) const { return maps_.get_map().groups[group_].disks[slot].node; }
   void erase_change(std::uint64_t sequence);
   SlotSet select_voters();
-  void send_write(rpc::CallSet<WriteClaims>& calls, std::uint32_t slot, WriteClaims request, TimePoint start_time);
+  SlotSet start_round(const WriteClaims& request, TimePoint start_time);
+
+  // `tag` is the slot, plus `kGroupSize` for each earlier attempt of the round.
+  void send_write(rpc::CallSet<WriteClaims>& calls, std::uint32_t tag, WriteClaims request, TimePoint start_time);
   void record_outcome(const rpc::CallSet<WriteClaims>::Outcome& outcome, TimePoint start_time);
 
   GatewayId gateway_;

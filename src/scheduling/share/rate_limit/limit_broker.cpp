@@ -91,7 +91,7 @@ void LimitBroker::end_session(Session& session) {
     settle_tokens(&tenant->second, flow, flow.unsettled_price, std::max(session.lease_expiry, session.arrival_time));
   }
   if (session.held_call) session.held_call->responder.send_reply({});
-  sessions_.erase(std::uint64_t{session.id});
+  sessions_.erase(sessions_.find(session.id));
   claim_session_.set_needs_lease(!sessions_.empty());
 }
 

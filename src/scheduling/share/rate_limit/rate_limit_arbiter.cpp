@@ -123,7 +123,8 @@ Task<> RateLimitArbiter::catch_up() {
     if (co_await copy_from_members()) break;
     // The gateways get no limit share for two steps after `history_start_`, so the other members have one more to
     // return.
-    const Duration timeout = maps_.get_map().has_format4() ? kHoldDuration + qos::kProfileStep : kHoldDuration + kRoundTimeout + qos::kPromiseWindow;
+    const Duration timeout = maps_.get_map().has_format4() ? kHoldDuration + qos::kProfileStep
+                                                           : kHoldDuration + kRoundTimeout + qos::kPromiseWindow;
     if (synced_time < runtime_.now() - timeout) {
       history_start_ = std::max(history_start_, synced_time + kHoldDuration);
       break;

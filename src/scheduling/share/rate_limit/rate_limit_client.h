@@ -87,9 +87,9 @@ class RateLimitClient {
     WaitQueue replies;
     std::ptrdiff_t overtaking_count = 0;  // They are the first of `replies`.
     WaitQueue admissions;
-    Cost first_price{};                // Of the first of `replies`, once it has lacked tokens.
-    Cost pending_price{};              // The admitted prices of the pending requests.
-    Cost expected_price{};             // Their expected prices.
+    Cost first_price{};     // Of the first of `replies`, once it has lacked tokens.
+    Cost pending_price{};   // The admitted prices of the pending requests.
+    Cost expected_price{};  // Their expected prices.
   };
 
   struct UnsentReply {

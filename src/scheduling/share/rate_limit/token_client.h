@@ -57,8 +57,8 @@ class TokenClient {
   struct ClaimGroup {
     GroupId id = 0;
     std::array<std::unique_ptr<BrokerLink>, kGroupSize> links;  // By slot, from their first use on.
-    TimePoint refusal_start;  // Of the calls of `try_spend` that have found no lease.
-    TimePoint refusal_time = TimePoint::min();  // Of the latest call.
+    TimePoint refusal_start;                                    // Of the calls of `try_spend` that have found no lease.
+    TimePoint refusal_time = TimePoint::min();                  // Of the latest call.
   };
 
   ClaimGroup& get_group(TenantId tenant) { return groups_[get_shard_index(tenant, groups_.size())]; }
