@@ -9,7 +9,7 @@
 namespace tierq::s3 {
 
 // The values are stored.
-enum class ConfigurationKind : char { kAcl = 'a', kCors = 'c', kLifecycle = 'l', kTags = 't' };
+enum class ConfigurationKind : char { kAcl = 'a', kCors = 'c', kExpiryBatch = 'e', kLifecycle = 'l', kTags = 't' };
 
 struct ConfigurationId {
   ConfigurationKind kind;

@@ -1,4 +1,5 @@
 #include "server/s3/browser/access_cache.h"
+#include "server/s3/bucket/expiry_batch.h"
 #include "server/s3/bucket/lifecycle_runner.h"
 #include "server/s3/handlers.h"
 
@@ -36,6 +37,14 @@ Task<Result<Bytes>> find_configuration_key(Operation& operation, ConfigurationKi
   co_return make_configuration_key({kind, name, bucket->creation_time});
 }
 
+// Call after the rules at `key` have changed.
+Task<Status> finish_earlier_expiry(Operation& operation, std::string_view key) {
+  Result<ConfigurationId> id = parse_configuration_key(key);
+  if (!id.ok()) co_return id.status();
+  ExpiryBatch batch(operation.store, operation.buckets, operation.collector, std::move(*id));
+  co_return convert_busy_to_unavailable(co_await batch.close_key());
+}
+
 // Deletes the configuration if `value` is empty. No gateway uses the earlier one after a success.
 Task<Status> write_configuration(Operation& operation, ConfigurationType type, Bytes value) {
   TenantStore& store = operation.store;
@@ -45,6 +54,7 @@ Task<Status> write_configuration(Operation& operation, ConfigurationType type, B
   }
   const Result<Bytes> key = co_await retain_configuration_key(operation, type.kind);
   if (!key.ok()) co_return key.status();
+  std::optional<Version> version;
   if (value.empty()) {
     // Also before the finalization, of which another gateway may know already. Version 0.6.0 accepts any tombstone.
     if (Status status = co_await store.delete_object(*key); !status.ok()) co_return status;
@@ -53,8 +63,12 @@ Task<Status> write_configuration(Operation& operation, ConfigurationType type, B
     const auto writer = co_await store.write_bytes(*key, {}, std::nullopt);
     if (!writer.ok()) co_return writer.status();
     if (Status status = co_await store.commit_object(**writer, std::move(value)); !status.ok()) co_return status;
-    if (type.kind == ConfigurationKind::kLifecycle)
-      operation.lifecycle.schedule_pass(store.get_tenant(), *key, (*writer)->get_version());
+    version = (*writer)->get_version();
+  }
+  if (type.kind == ConfigurationKind::kLifecycle) {
+    const Status status = co_await finish_earlier_expiry(operation, *key);
+    if (version) operation.lifecycle.schedule_pass(store.get_tenant(), *key, *version);
+    co_return status;
   }
   if (!type.is_cached) co_return absl::OkStatus();
   // The excess allows for clocks that run at different rates.

@@ -1,8 +1,7 @@
 #include "server/s3/bucket/lifecycle_runner.h"
 
-#include "server/s3/multipart/manifest_verifier.h"
+#include "server/s3/bucket/expiry_batch.h"
 #include "server/s3/multipart/upload_closer.h"
-#include "server/s3/object/pipeline.h"
 #include "server/s3/request/error.h"
 #include "server/s3/s3_limits.h"
 
@@ -39,6 +38,7 @@ class LifecycleRunner::Pass {
       cursor = next_key->has_value() ? LifecycleCursor{cursor.step, **next_key} : LifecycleCursor{cursor.step + 1};
       if (next_key->has_value()) status = co_await store_cursor(cursor);
     }
+    if (status.ok()) status = co_await batch_.close_key();
     co_return status.ok() ? co_await store_cursor(std::nullopt) : status;
   }
 
@@ -63,11 +63,18 @@ class LifecycleRunner::Pass {
         : absl::AlreadyExistsError("the lifecycle rules have changed");
   }
 
+  // An abort would take kAlreadyExists for a conflict at its own key.
+  Task<Status> check_abort() {
+    const Status status = co_await check_rules_current();
+    co_return absl::IsAlreadyExists(status) ? absl::AbortedError(status.message()) : status;
+  }
+
   Task<Result<std::optional<Bytes>>> visit_page_with_retries(LifecycleCursor cursor) {
     for (int attempt = 1;; ++attempt) {
       Result<std::optional<Bytes>> next_key = co_await visit_page(cursor);
       const Status& status = next_key.status();
-      const bool is_transient = is_busy(status) || absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status);
+      const bool is_transient =
+          is_busy(status) || absl::IsUnavailable(status) || absl::IsDeadlineExceeded(status) || absl::IsAborted(status);
       if (!is_transient || attempt == kMaxPageAttemptCount) co_return next_key;
       co_await sleep_for(store_.get_runtime(), kPageRetryDelay);
     }
@@ -89,7 +96,7 @@ class LifecycleRunner::Pass {
     std::erase_if(page->objects, [&](const KeyedRecord& entry) {
       return !(has_uploads ? is_upload_expired(rule, entry.record) : is_object_expired(rule, entry.record));
     });
-    if (Status status = co_await expire_entries(page->objects, has_uploads); !status.ok()) co_return status;
+    if (Status status = co_await expire_entries(page->objects); !status.ok()) co_return status;
     co_return std::move(page->next_key);
   }
 
@@ -103,39 +110,14 @@ class LifecycleRunner::Pass {
     return upload.ok() && rule.is_upload_expired(upload->creation_time, lifecycle_.rule_time);
   }
 
-  // While the tenant has a long queue, concurrent deletes would only delay its other requests.
-  Task<Status> expire_entries(const std::vector<KeyedRecord>& entries, bool has_uploads) {
-    Pipeline<Status> deletes(store_.get_runtime());
+  Task<Status> expire_entries(std::span<const KeyedRecord> entries) {
     Status status;
-    for (const KeyedRecord& entry : entries) {
-      while (deletes.get_size() >= (store_.has_long_queue() ? 1 : kMaxConcurrentExpiryCount))
-        status.Update(co_await deletes.take_result());
-      if (!status.ok()) break;
-      deletes.start_task(has_uploads ? expire_upload(entry) : expire_object(entry));
+    while (status.ok() && !entries.empty()) {
+      status = co_await batch_.claim_key();
+      if (status.ok()) status = co_await check_rules_current();
+      if (status.ok()) status = co_await batch_.expire_entries(entries, [this] { return check_abort(); });
     }
-    while (deletes.get_size() > 0) status.Update(co_await deletes.take_result());
     co_return status;
-  }
-
-  // The delete is conditional on the listed version, so it never removes a newer object. A manifest is verified first,
-  // since its upload could otherwise be aborted or completed again after the delete.
-  Task<Status> expire_object(const KeyedRecord& entry) {
-    if (manifests_.needs_verification(entry.key, entry.record)) {
-      TenantStore check_store = store_.make_check_store();
-      const Result<bool> is_current = co_await manifests_.verify_manifest(check_store, entry.key, entry.record);
-      if (!is_current.value_or(false)) co_return is_current.status();
-    }
-    if (Status status = co_await check_rules_current(); !status.ok()) co_return status;
-    const Status status =
-        co_await runner_.collector_.delete_object_version(store_, parse_object_key(entry.key), entry.record);
-    co_return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
-  }
-
-  Task<Status> expire_upload(const KeyedRecord& entry) {
-    const Result<UploadKey> key = parse_upload_key(entry.key);
-    if (!key.ok()) co_return absl::OkStatus();
-    if (Status status = co_await check_rules_current(); !status.ok()) co_return status;
-    co_return (co_await runner_.collector_.abort_upload(store_, runner_.buckets_, key->name, key->upload_id)).status();
   }
 
   LifecycleRunner& runner_;
@@ -143,7 +125,7 @@ class LifecycleRunner::Pass {
   ConfigurationId id_;
   Lifecycle lifecycle_;
   Version version_;
-  ManifestVerifier manifests_{runner_.buckets_};
+  ExpiryBatch batch_{store_, runner_.buckets_, runner_.collector_, id_};
 };
 
 LifecycleRunner::LifecycleRunner(Runtime& runtime, ObjectService& objects, BucketCache& buckets,

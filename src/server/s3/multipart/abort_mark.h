@@ -12,6 +12,10 @@ bool has_abort_mark(const Record& record);
 
 // Like `close_upload`, for an upload that still accepts parts. The mark removes a completion, so none may be able to
 // apply. The mark may remain after an error.
-Task<Status> mark_and_close_upload(TenantStore& store, Upload upload, const Bytes& credit = {});
+Task<Status> mark_and_close_upload(TenantStore& store, Upload upload, const Bytes& credit = {},
+                                   AbortPrecondition precondition = {});
+
+// Stops an abort that has stored its mark, unless that has closed the upload.
+Task<Status> remove_abort_mark(TenantStore& store, ObjectName name, UniqueId id);
 
 }  // namespace tierq::s3

@@ -153,14 +153,15 @@ Task<Result<bool>> PartCollector::announce_delete(const TenantStore& store, Affe
   co_return !is_outage((co_await probe_store.read_record(make_upload_key(upload.object, upload.id))).status());
 }
 
-Task<Result<bool>> PartCollector::abort_upload(TenantStore& store, BucketCache& buckets, ObjectName object,
-                                               UniqueId id) {
+Task<Result<bool>> PartCollector::abort_upload(TenantStore& store, BucketCache& buckets, ObjectName object, UniqueId id,
+                                               AbortPrecondition precondition) {
   std::optional<AffectedUpload> upload = AffectedUpload{id, object};
   const auto scheduling = defer_scheduling(store.get_tenant(), upload);
   if (Status status = co_await flag_upload(store, *upload, make_upload_key(object, id)); !status.ok()) co_return status;
   const Status status = co_await store_collection_intent(store, id, {object, kReplacedPartsDelay});
   const bool needs_credit = store.has_format4() && is_outage(status);
-  co_return co_await UploadCloser(store, buckets, &uploads_).abort_upload(object, id, needs_credit);
+  co_return co_await UploadCloser(store, buckets, &uploads_)
+      .abort_upload(object, id, needs_credit, std::move(precondition));
 }
 
 void PartCollector::schedule_upload(TenantId tenant, AffectedUpload upload) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "runtime/signal.h"
+#include "server/s3/multipart/stored_upload.h"
 #include "server/s3/multipart/upload_collector.h"
 #include "server/s3/multipart/upload_expirer.h"
 
@@ -53,7 +54,8 @@ class PartCollector {
   Task<Status> delete_object_version(TenantStore& store, ObjectName object, Record record);
 
   // Aborts an upload, and collects its parts. Yields false if it was closed already.
-  Task<Result<bool>> abort_upload(TenantStore& store, BucketCache& buckets, ObjectName object, UniqueId id);
+  Task<Result<bool>> abort_upload(TenantStore& store, BucketCache& buckets, ObjectName object, UniqueId id,
+                                  AbortPrecondition precondition = {});
 
   // Call after the write, whatever its result.
   void schedule_upload(TenantId tenant, AffectedUpload upload);

@@ -120,15 +120,30 @@ Task<Status> close_upload(TenantStore& store, const Upload& upload, const Bytes&
 
 bool has_abort_mark(const Record& record) { return record.metadata.starts_with(kMarkedUploadFormatVersion); }
 
-Task<Status> mark_and_close_upload(TenantStore& store, Upload upload, const Bytes& credit) {
+Task<Status> mark_and_close_upload(TenantStore& store, Upload upload, const Bytes& credit,
+                                   AbortPrecondition precondition) {
   const Bytes content = encode_upload_state({.age = upload.state.age});
   Status status = co_await write_upload_key(store, upload, content, /*is_marked=*/true);
   if (absl::IsOutOfRange(status) && !content.empty())
     status = co_await write_upload_key(store, upload, {}, /*is_marked=*/true);
+  if (status.ok() && precondition) status = co_await precondition();
   if (!status.ok()) co_return status;
   // The mark has paid. A second wait for admission would give concurrent parts time to remove every mark.
   TenantStore free_store = store.make_check_store();
   co_return convert_busy_to_unavailable(co_await close_upload(free_store, upload, credit));
+}
+
+Task<Status> remove_abort_mark(TenantStore& store, ObjectName name, UniqueId id) {
+  const Result<Record> record = co_await store.read_record(make_upload_key(name, id));
+  if (!record.ok() || !record->exists || !has_abort_mark(*record)) co_return record.status();
+  Result<std::optional<Upload>> loaded = co_await load_upload(store, std::move(name), id, /*reads_state=*/true);
+  if (!loaded.ok() || !loaded->has_value()) co_return loaded.status();
+  Upload& upload = **loaded;
+  if (upload.version != record->version || upload.state.completion) co_return absl::OkStatus();
+  Status status = co_await replace_upload_state(store, upload, {.age = upload.state.age});
+  // A full cluster accepts the key only without its age.
+  if (absl::IsOutOfRange(status)) status = co_await replace_upload_state(store, upload, {});
+  co_return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
 }
 
 bool is_abort_tombstone(const Record& record) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <vector>
 
@@ -7,6 +8,9 @@
 
 // The key of a multipart upload, whose conditional writes order its completions, its abort and repeated parts.
 namespace tierq::s3 {
+
+// Runs after an abort has stored its mark. The abort stops at an error. May be empty.
+using AbortPrecondition = std::function<Task<Status>()>;
 
 // The content of a part that a completion names.
 struct WatchedPart {

@@ -233,7 +233,8 @@ Task<Result<bool>> UploadCloser::resolve_completion(Upload& upload, bool is_abor
   }
 
   // The key has left the base. If the manifest came between and a response has shown it, this write has a conflict.
-  const Status status = is_abort ? co_await mark_and_close_upload(store_, upload) : co_await reopen_upload(upload);
+  const Status status = is_abort ? co_await mark_and_close_upload(store_, upload, {}, abort_precondition_)
+                                 : co_await reopen_upload(upload);
   if (!status.ok()) co_return status;
   co_return is_abort;
 }
@@ -242,7 +243,9 @@ Task<Status> UploadCloser::finish_completion(Upload upload) {
   co_return (co_await resolve_completion(upload, /*is_abort=*/false)).status();
 }
 
-Task<Result<bool>> UploadCloser::abort_upload(ObjectName name, UniqueId id, bool needs_credit) {
+Task<Result<bool>> UploadCloser::abort_upload(ObjectName name, UniqueId id, bool needs_credit,
+                                              AbortPrecondition precondition) {
+  abort_precondition_ = std::move(precondition);
   ConflictBackoff backoff(store_.get_runtime());
   while (true) {
     Result<std::optional<Upload>> loaded = co_await load_upload(store_, name, id, /*reads_state=*/true);
@@ -255,7 +258,8 @@ Task<Result<bool>> UploadCloser::abort_upload(ObjectName name, UniqueId id, bool
     } else {
       Bytes credit;
       if (needs_credit) credit = co_await make_abort_credit(store_, name, id);
-      if (Status status = co_await mark_and_close_upload(store_, upload, credit); !status.ok()) is_aborted = status;
+      if (Status status = co_await mark_and_close_upload(store_, upload, credit, abort_precondition_); !status.ok())
+        is_aborted = status;
     }
     if (!absl::IsAlreadyExists(is_aborted.status())) co_return is_aborted;
     if (Status status = co_await backoff.wait_for_retry(); !status.ok()) co_return status;

@@ -46,7 +46,8 @@ class UploadCloser {
   Task<Status> close_completed_upload(const Upload& upload, Version version, ObjectMetadata object);
 
   // Closes the upload. Yields false if it was closed already, or if a completion has come first.
-  Task<Result<bool>> abort_upload(ObjectName name, UniqueId id, bool needs_credit = false);
+  Task<Result<bool>> abort_upload(ObjectName name, UniqueId id, bool needs_credit = false,
+                                  AbortPrecondition precondition = {});
 
   // Set once this closer has committed or read a manifest. The key may have been written since.
   [[nodiscard]] const std::optional<ObjectMetadata>& get_applied_object() const { return applied_object_; }
@@ -83,6 +84,7 @@ class UploadCloser {
   TenantStore& store_;
   BucketCache& buckets_;
   UploadCollector* collector_;
+  AbortPrecondition abort_precondition_;
   bool has_begun_completion_ = false;
   std::optional<Rank> first_attempt_;  // Of the first manifest of `begin_completion`.
   std::optional<ObjectMetadata> applied_object_;

@@ -209,8 +209,49 @@ TEST_F(LifecycleTest, APassStopsWhenItsRulesAreDeleted) {
   const std::size_t object_count = count_keys("o");
   ASSERT_GT(object_count, 2 * kMaxConcurrentExpiryCount);
   simulator.run_for(24h);
-  EXPECT_GE(count_keys("o") + kMaxConcurrentExpiryCount, object_count);
+  EXPECT_EQ(count_keys("o"), object_count);
   EXPECT_EQ(get_outcome({"GET", "/bucket?lifecycle="}), "NoSuchLifecycleConfiguration");
+}
+
+// The pass pauses in each of its steps, while another gateway disables or deletes the rules.
+TEST(LifecycleRaceTest, NothingExpiresAfterTheResponseToAChangeOfTheRules) {
+  const std::string elements =
+      "<Filter></Filter><AbortIncompleteMultipartUpload><DaysAfterInitiation>1</DaysAfterInitiation>"
+      "</AbortIncompleteMultipartUpload>" +
+      std::string(kPastDate);
+  for (const Call& change : {make_rule_call(elements, "Disabled"), Call{"DELETE", "/bucket?lifecycle="}}) {
+    for (int step_index = 0;; ++step_index) {
+      RaceFixture fixture;
+      fixture.store.max_page_size = 100;
+      fixture.runtime.set_wall_clock_skew(-72h);
+      fixture.simulator.run_task(fixture.create_upload("/bucket/upload"));
+      fixture.runtime.set_wall_clock_skew(0s);
+      for (int index = 0; index < 20; ++index) fixture.run_call({"PUT", fmt::format("/bucket/{}", index), "old"});
+      ASSERT_EQ(fixture.get_outcome(make_rule_call(elements)), "200");
+      int remaining_count = step_index;
+      fixture.store.get_delay = [&](Step, const Bytes&) { return remaining_count-- == 0 ? 5000ms : 1ms; };
+      const auto count_entries = [&] { return fixture.count_keys("o") + fixture.count_keys("u"); };
+      fixture.simulator.run_for(1s);
+      if (remaining_count >= 0) {
+        EXPECT_EQ(count_entries(), 0);
+        break;
+      }
+      ASSERT_LT(fixture.run_call(change, 1).status, 300) << step_index;
+      const std::size_t entry_count = count_entries();
+      fixture.simulator.run_for(1min);
+      ASSERT_EQ(count_entries(), entry_count) << step_index;
+    }
+  }
+}
+
+TEST_F(LifecycleTest, ExpiresObjectsWithTheLongestKeys) {
+  store.max_page_size = 100;
+  for (int index = 0; index < 20; ++index) run_call({"PUT", fmt::format("/bucket/{:01024}", index), "old"});
+  ASSERT_EQ(count_keys("o"), 20);
+  put_rule("", kPastDate);
+  simulator.run_for(1s);
+  EXPECT_EQ(count_keys("o"), 0);
+  EXPECT_EQ(count_keys("c"), 1);
 }
 
 TEST_F(LifecycleTest, AnotherGatewayFinishesAPassThroughFaults) {
