@@ -1,4 +1,4 @@
-tierq_add_test(s3 tierq_registry tierq_sim_cluster)
+tierq_add_test(s3 tierq_registry tierq_sim_cluster tierq_campaign)
 
 foreach(client aws boto3 rclone s3cmd)
   foreach(scheme http https)

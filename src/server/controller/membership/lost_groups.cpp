@@ -50,7 +50,8 @@ std::vector<LostGroup> list_lost_groups(const ClusterMap& map, const MemberRepor
 
 Status abandon_groups(MapEditor& editor, const MemberReports& reports, const std::vector<GroupId>& ids) {
   const ClusterMap& map = editor.get_map();
-  if (!map.has_format4())
+  // Without `abandonment_epoch`, the gateways would apply the revoked configurations that survivors have.
+  if (!map.is_upgrade_finalized())
     return absl::FailedPreconditionError("no group can be abandoned yet: run `tierq upgrade finalize` first");
   for (const GroupId id : ids) {
     if (Status status = check_abandonable(map, reports, id); !status.ok()) return status;
@@ -62,7 +63,6 @@ Status abandon_groups(MapEditor& editor, const MemberReports& reports, const std
         group.backfills.push_back({.slot = slot, .source = group.disks[slot]});
     }
     for (Backfill& backfill : group.backfills) backfill.is_abandoned = true;
-    if (!map.is_upgrade_finalized()) continue;
     group.abandonment_epoch = editor.get_next_epoch();
     group.abandoned_tombstone_epoch = map.tombstone_epoch;
   }

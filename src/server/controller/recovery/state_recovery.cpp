@@ -469,6 +469,24 @@ class Recovery {
     }
   }
 
+  // A backup that is newer than every node's map shows that the volumes were restored. Each group may then have earlier
+  // states of its keys, as after an abandonment, such as a lifecycle rule or an ACL that has been revoked.
+  void mark_restored_groups() {
+    std::uint64_t version = 0;
+    for (const auto& [node, replicas] : survey_.get_members())
+      version = std::max(version, replicas.store.map_cursor.version);
+    const auto is_later_backup = [&](const StateSnapshot* snapshot) {
+      return is_backup(*snapshot) && get_history(*snapshot, FeedKind::kMap).version > version;
+    };
+    if (!map_.is_upgrade_finalized() || std::ranges::none_of(snapshots_, is_later_backup)) return;
+    client_.get_runtime().get_logger().warn(
+        "the backup is newer than the volumes, so their lifecycle rules, ACLs and CORS rules are disabled");
+    for (Group& group : map_.groups) {
+      group.abandonment_epoch = map_.epoch;
+      group.abandoned_tombstone_epoch = map_.tombstone_epoch;
+    }
+  }
+
   [[nodiscard]] Lineage make_lineage(const FeedHistory& selected) const {
     Lineage lineage{.terms = {{incarnation_.first_version, incarnation_.id}}};
     if (!map_.has_format4()) return lineage;
@@ -488,6 +506,7 @@ class Recovery {
     state_.snapshot = select_settings_source();
     restore_terms(state_.snapshot);
     declare_lost_nodes();
+    mark_restored_groups();
     // The repetition of a request whose change the recovered table lacks must not succeed without it.
     if (!is_ancestor(state_.snapshot) || !kept_ids_.empty()) state_.snapshot.request_ids.clear();
     // Processes that the recovery has not heard may have seen the split.

@@ -1,4 +1,5 @@
 #include "server/s3/cluster_service_fixture.h"
+#include "storage/campaign/operator_mistakes.h"
 
 namespace tierq::s3 {
 namespace {
@@ -32,6 +33,27 @@ class AbandonedBucketTest : public ClusterServiceTest {
     ASSERT_EQ(get_outcome({"PUT", "/bucket?cors=", kCorsRules}), "200");
   }
 
+  void revoke_configurations() {
+    ASSERT_EQ(get_outcome({"PUT", "/bucket?acl=", "", {{"x-amz-acl", "private"}}}), "200");
+    ASSERT_EQ(get_outcome({"DELETE", "/bucket?lifecycle="}), "204");
+    ASSERT_EQ(get_outcome({"DELETE", "/bucket?cors="}), "204");
+  }
+
+  // They take effect once the tenant has stored them again.
+  void expect_disabled_configurations() {
+    EXPECT_EQ(list_anonymously(), "AccessDenied");
+    EXPECT_EQ(get_outcome({"GET", "/bucket?cors="}), "NoSuchCORSConfiguration");
+    EXPECT_EQ(run_call({"GET", "/bucket?lifecycle="}).get_value("//Status"), "Disabled");
+    ASSERT_EQ(get_outcome({"PUT", "/bucket/tmp/key", "data"}), "200");
+
+    store_configurations();
+    run_for(5s);
+    EXPECT_EQ(list_anonymously(), "200");
+    EXPECT_EQ(get_outcome({"GET", "/bucket?cors="}), "200");
+    EXPECT_EQ(run_call({"GET", "/bucket?lifecycle="}).get_value("//Status"), "Enabled");
+    EXPECT_EQ(get_outcome({"GET", "/bucket/tmp/key"}), "NoSuchKey");
+  }
+
   void stop_survivors() {
     run_for(3s);
     for (const NodeId node : {7, 8}) cluster_->kill_process(cluster_->get_node_process(node));
@@ -48,6 +70,11 @@ class AbandonedBucketTest : public ClusterServiceTest {
     Simulator& simulator = cluster_->get_simulator();
     const Result<std::vector<LostGroup>> groups = simulator.run_task(cluster_->get_admin().list_lost_groups());
     for (const LostGroup& group : groups.value()) ids.push_back(group.id);
+    if (config_.controller.initial_format_version != kCurrentFormatVersion) {
+      EXPECT_THAT(get_message(simulator.run_task(cluster_->get_admin().abandon_groups(ids))),
+                  testing::HasSubstr("tierq upgrade finalize"));
+      ASSERT_TRUE(simulator.run_task(cluster_->get_admin().finalize_upgrade()).ok());
+    }
     ASSERT_TRUE(simulator.run_task(cluster_->get_admin().abandon_groups(ids)).ok());
     run_for(20s);
   }
@@ -66,21 +93,52 @@ class AbandonedBucketTest : public ClusterServiceTest {
 TEST_F(AbandonedBucketTest, ARevokedConfigurationHasNoEffectUntilTheTenantStoresItAgain) {
   store_configurations();
   stop_survivors();
-  ASSERT_EQ(get_outcome({"PUT", "/bucket?acl=", "", {{"x-amz-acl", "private"}}}), "200");
-  ASSERT_EQ(get_outcome({"DELETE", "/bucket?lifecycle="}), "204");
-  ASSERT_EQ(get_outcome({"DELETE", "/bucket?cors="}), "204");
+  revoke_configurations();
   abandon_all_groups();
-  EXPECT_EQ(list_anonymously(), "AccessDenied");
-  EXPECT_EQ(get_outcome({"GET", "/bucket?cors="}), "NoSuchCORSConfiguration");
-  EXPECT_EQ(run_call({"GET", "/bucket?lifecycle="}).get_value("//Status"), "Disabled");
-  ASSERT_EQ(get_outcome({"PUT", "/bucket/tmp/key", "data"}), "200");
+  expect_disabled_configurations();
+}
 
+class UnfinalizedAbandonedBucketTest : public AbandonedBucketTest {
+ protected:
+  UnfinalizedAbandonedBucketTest() { config_.controller.initial_format_version = kAddedFieldsFormatVersion; }
+};
+
+TEST_F(UnfinalizedAbandonedBucketTest, ARevokedConfigurationHasNoEffect) {
   store_configurations();
-  run_for(5s);
-  EXPECT_EQ(list_anonymously(), "200");
-  EXPECT_EQ(get_outcome({"GET", "/bucket?cors="}), "200");
-  EXPECT_EQ(run_call({"GET", "/bucket?lifecycle="}).get_value("//Status"), "Enabled");
-  EXPECT_EQ(get_outcome({"GET", "/bucket/tmp/key"}), "NoSuchKey");
+  stop_survivors();
+  revoke_configurations();
+  abandon_all_groups();
+  expect_disabled_configurations();
+}
+
+// The parameter is whether the volumes are restored from snapshots. Otherwise only etcd is lost.
+class RecoveredBucketTest : public AbandonedBucketTest, public testing::WithParamInterface<bool> {
+ protected:
+  RecoveredBucketTest() { config_.controller.write_timeout = 20s; }
+};
+INSTANTIATE_TEST_SUITE_P(, RecoveredBucketTest, testing::Bool());
+
+TEST_P(RecoveredBucketTest, OnlyABackupThatIsNewerThanTheVolumesDisablesTheirConfigurations) {
+  store_configurations();
+  run_for(1s);
+  for (NodeId node = 0; node < kGroupSize; ++node) cluster_->save_disk_snapshot(node);
+  run_for(30s);
+  if (GetParam()) revoke_configurations();
+  const Bytes backup = cluster_->get_simulator().run_task(cluster_->get_admin().fetch_backup()).value();
+  for (NodeId node = 0; node < kGroupSize; ++node) cluster_->kill_process(cluster_->get_node_process(node));
+  campaign::OperatorMistakes mistakes(*cluster_);
+  mistakes.restore_consensus({}, /*restart_controllers=*/true);
+  for (NodeId node = 0; node < kGroupSize; ++node) {
+    const RestartDisk disk = GetParam() ? RestartDisk::kStale : RestartDisk::kSame;
+    ASSERT_TRUE(cluster_->restart_process(cluster_->get_node_process(node), disk).ok());
+  }
+  ASSERT_TRUE(mistakes.recover_state(backup).ok());
+  run_for(20s);
+  if (GetParam()) {
+    expect_disabled_configurations();
+  } else {
+    EXPECT_EQ(list_anonymously(), "200");
+  }
 }
 
 }  // namespace
