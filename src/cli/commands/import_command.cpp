@@ -27,6 +27,8 @@ void print_result(const ImportResult& result, bool json) {
                 {"restored_groups", result.restored_group_count},
                 {"superseded_groups", result.superseded_group_count},
                 {"unconfirmed_records", result.unconfirmed_record_count},
+                {"old_keys", result.old_key_count},
+                {"abandoned_keys", result.abandoned_key_count},
                 {"unreadable", result.unreadable_count},
                 {"foreign", result.is_foreign},
                 {"ambiguous_tenants", result.ambiguous_tenant_ids},
@@ -40,6 +42,10 @@ void print_result(const ImportResult& result, bool json) {
   if (result.superseded_group_count > 0) {
     fmt::print("Did not restore its slot in {} groups, because another volume has held that slot since.\n",
                result.superseded_group_count);
+  }
+  if (result.old_key_count > 0) {
+    fmt::print("Skipped {} keys that the cluster lacks, and that are too old to tell from deleted ones.\n",
+               result.old_key_count);
   }
   if (result.unconfirmed_record_count > 0) {
     fmt::print("Skipped {} unconfirmed records, which may be of interrupted writes. --latest imports them.\n",
@@ -68,6 +74,12 @@ Status check_result(const ImportResult& result) {
   if (result.is_foreign) {
     return absl::FailedPreconditionError(
         "no record was imported, because the volume has a map epoch that is not of the cluster's history");
+  }
+  if (result.abandoned_key_count > 0) {
+    return absl::DataLossError(fmt::format(
+        "{} of the skipped keys are of abandoned groups, and so may be lost. Only an import of their last volume with "
+        "--latest, within write_timeout of the abandonment, restores them",
+        result.abandoned_key_count));
   }
   if (result.unreadable_count == 0) return absl::OkStatus();
   return absl::DataLossError(

@@ -246,6 +246,14 @@ class VolumeImporter {
     return slot && group.join_epochs[*slot] == membership_interval.join_epoch;
   }
 
+  // A part or a tail stripe counts through its object.
+  void count_old_key(const KeyedRecord& entry, MembershipInterval membership_interval) {
+    if (!entry.record.exists || get_import_stage(entry.key, entry.record) > ImportStage::kIndependent) return;
+    ++result_.old_key_count;
+    if (entry.record.version.epoch < get_map().groups[membership_interval.group].abandonment_epoch)
+      ++result_.abandoned_key_count;
+  }
+
   Task<Status> import_record(const KeyedRecord& entry, MembershipInterval membership_interval, bool has_lost_keys) {
     if (!is_importable(entry) || !tenants_.accept_key(entry.key)) co_return absl::OkStatus();
     const Result<Lookup> lookup = co_await look_up_record(maps_, entry.key, {.deadline = get_deadline()});
@@ -259,6 +267,7 @@ class VolumeImporter {
     const bool is_lost = is_missing || (has_lost_keys && is_abandoned_key(get_map(), entry, *lookup));
     if (!is_lost) {
       if (lookup->record.exists) co_return absl::OkStatus();
+      if (lookup->record.version == Version{}) count_old_key(entry, membership_interval);
       // The key was deleted, or is too old to tell. That is final unless an object needs it.
       const Result<bool> is_referenced = co_await references_.check_referenced(entry, get_deadline());
       if (!is_referenced.value_or(false)) co_return is_referenced.status();

@@ -264,6 +264,22 @@ TEST_F(AbandonedKeyTest, StaysDeletedAfterItsTombstoneWasPurged) {
   EXPECT_EQ(read_after_import(cluster_->get_node_disk(holder_)), kDeleted);
 }
 
+TEST_F(AbandonedKeyTest, IsCountedByAnImportThatSkipsIt) {
+  start_and_wait_for_sweep();
+  lose_other_volumes();
+  const auto import_volume = [&](bool is_latest) {
+    return campaign::OperatorMistakes(*cluster_)
+        .import_volume(cluster_->get_node_disk(holder_), {.is_latest = is_latest})
+        .value();
+  };
+  EXPECT_EQ(import_volume(/*is_latest=*/false).abandoned_key_count, 1);
+  const Epoch epoch = fetch_map().epoch;
+  while (fetch_map().tombstone_epoch <= epoch) run_for(5s);
+  const ImportResult result = import_volume(/*is_latest=*/true);
+  EXPECT_EQ(result.old_key_count, 1);
+  EXPECT_EQ(result.abandoned_key_count, 1);
+}
+
 TEST_F(AbandonedKeyTest, IsNotImportedFromAVolumeThatMissedItsDeletion) {
   start_and_wait_for_sweep();
   const SimDisk volume = cluster_->get_node_disk(holder_);
