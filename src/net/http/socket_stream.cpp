@@ -1,5 +1,6 @@
 #include "net/http/socket_stream.h"
 
+#include <linux/sock_diag.h>
 #include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -15,6 +16,9 @@ namespace tierq::http {
 namespace {
 
 constexpr std::size_t kMaxStepSize = 256 * kKiB;
+
+// A TLS step may have this size although the socket has no space for it.
+constexpr std::size_t kMinTlsStepSize = 32 * kKiB;
 
 // A smaller read would take several system calls for one record.
 constexpr std::size_t kMinRecordReadSize = SSL3_RT_MAX_PACKET_SIZE;
@@ -75,6 +79,18 @@ std::size_t SocketStream::get_unacknowledged_size() const {
   return ioctl(get_descriptor(), SIOCOUTQ, &size) == 0 ? static_cast<std::size_t>(size) : 0;
 }
 
+// Records cannot be taken back, and no budget counts those that a stalled peer leaves in this process.
+std::size_t SocketStream::get_send_step_size(std::size_t remaining_size) const {
+  if (!unsent_records_.empty()) return 0;
+  if (!tls_ || remaining_size <= kMinTlsStepSize) return kMaxStepSize;
+  std::array<std::uint32_t, SK_MEMINFO_VARS> memory{};
+  socklen_t size = sizeof(memory);
+  getsockopt(get_descriptor(), SOL_SOCKET, SO_MEMINFO, memory.data(), &size);
+  const std::size_t used_size = std::max(memory[SK_MEMINFO_WMEM_QUEUED], memory[SK_MEMINFO_WMEM_ALLOC]);
+  const std::size_t free_size = std::max<std::size_t>(memory[SK_MEMINFO_SNDBUF], used_size) - used_size;
+  return std::clamp(free_size - (free_size % kMinTlsStepSize), kMinTlsStepSize, kMaxStepSize);
+}
+
 // Of the latest packet with data. Without input, that belongs to an earlier request, and the result is kNever.
 TimePoint SocketStream::get_input_time() const {
   tcp_info info{};
@@ -113,7 +129,7 @@ Task<Status> SocketStream::write_all(std::string_view first, std::string_view se
       if (Status status = co_await wait_until_ready(EPOLLOUT); !status.ok()) co_return status;
     }
     if (first.empty()) std::swap(first, second);
-    const std::size_t max_size = unsent_records_.empty() ? kMaxStepSize : 0;
+    const std::size_t max_size = get_send_step_size(first.size() + second.size());
     const std::string_view first_part = first.substr(0, max_size);
     // A header does not count, or a body of whole steps would end with a send of a few bytes.
     const std::string_view second_part = second.substr(0, first.size() <= kMaxHeaderSize ? max_size : 0);
@@ -199,9 +215,11 @@ SocketStream::Transfer SocketStream::send_records() {
   if (unsent_records_.empty()) return {};
   const Transfer transfer = send_bytes(std::string_view(unsent_records_).substr(sent_size_), {});
   sent_size_ += transfer.byte_count;
-  if (sent_size_ == unsent_records_.size()) {
+  // A peer that stalls does not keep the large buffer.
+  if (const std::size_t size = unsent_records_.size() - sent_size_; size <= unsent_records_.capacity() / 2) {
+    Bytes remainder = unsent_records_.substr(std::exchange(sent_size_, 0));
     spare_output_.take_from(unsent_records_);
-    sent_size_ = 0;
+    unsent_records_ = std::move(remainder);
   }
   return transfer;
 }

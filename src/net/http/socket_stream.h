@@ -13,8 +13,8 @@
 namespace tierq::http {
 
 // A TCP or TLS byte stream for coroutines. Each system call is a step of the tenant's CPU time, and moves a bounded
-// number of bytes. With TLS, it holds at most one step of records in each direction. A suspended call can be cancelled
-// by destroying it. One call at a time.
+// number of bytes. With TLS, it holds at most one step of received records, and about 32 KiB of unsent ones. A
+// suspended call can be cancelled by destroying it. One call at a time.
 class SocketStream : private EventSource {
  public:
   // The peer must move this many bytes per `timeout` spent waiting for it.
@@ -49,6 +49,9 @@ class SocketStream : private EventSource {
   // It does not run a TLS handshake, which needs a turn.
   bool try_write_all(std::string_view data);
 
+  // The memory that holds records which the kernel has not taken.
+  [[nodiscard]] std::size_t get_output_capacity() const { return unsent_records_.capacity(); }
+
   // Signals the end of the stream to the peer. Reading stays possible.
   void shut_down_output();
 
@@ -72,6 +75,7 @@ class SocketStream : private EventSource {
   void record_transfer(const Transfer& transfer);
   [[nodiscard]] bool is_ready(std::uint32_t event) const;
   [[nodiscard]] std::size_t get_unacknowledged_size() const;
+  [[nodiscard]] std::size_t get_send_step_size(std::size_t remaining_size) const;
   [[nodiscard]] TimePoint get_input_time() const;
   Task<Status> wait_until_ready(std::uint32_t event);
 

@@ -132,6 +132,20 @@ TEST_P(TlsSuiteTest, SendsALargeBodyAndThenTheClosingAlert) {
   EXPECT_TRUE(response == "head" + body);
 }
 
+TEST_P(TlsSuiteTest, HoldsLittleOutputForAStalledPeer) {
+  ASSERT_EQ(SSL_write(client.get(), "x", 1), 1);
+  while (text.empty() && !is_closed) run_loop();
+  tasks.spawn(send_response());
+  for (std::size_t received_size = 0; received_size < body.size() / 2;) {
+    for (int count = 0; count < 3; ++count) run_loop();
+    ASSERT_LE(stream->get_output_capacity(), 64 * kKiB) << received_size;
+    std::array<char, 16 * kKiB> buffer{};
+    std::size_t size = 0;
+    SSL_read_ex(client.get(), buffer.data(), buffer.size(), &size);
+    received_size += size;
+  }
+}
+
 TEST_P(TlsSuiteTest, DeliversTheDataBeforeTheClosingAlert) {
   ASSERT_EQ(SSL_write(client.get(), "request", 7), 7);
   SSL_shutdown(client.get());
