@@ -22,6 +22,9 @@ Bytes make_confirmation_key(MembershipInterval membership_interval, std::string_
 // Bounds the records that a scan visits, including those of other groups, as a multiple of the page's size.
 constexpr std::size_t kMaxVisitFactor = 8;
 
+// A record, its listing, its dirty key, three counters and the count of writes.
+constexpr std::size_t kTypicalMutationCount = 7;
+
 constexpr std::size_t kMaxMigrationBatchSize = 4096;
 constexpr std::size_t kMaxMigratedConfirmationCount = 256;
 
@@ -313,6 +316,7 @@ void RecordStore::stage_record(Batch& batch, MembershipInterval membership_inter
 
 void RecordStore::stage_value(Batch& batch, MembershipInterval membership_interval, std::string_view key,
                               const Record& record) const {
+  if (batch.is_empty()) batch.writes_.mutations.reserve(kTypicalMutationCount);
   if (is_format4_enabled_ || !record.is_confirmed) {
     batch.writes_.put(make_record_key(membership_interval, key), encode_record(record));
     return;
@@ -376,8 +380,7 @@ Record RecordStore::track_mutation(Batch& batch, StagedKey key, const Record& re
     staged.record = std::move(previous).value_or(Record{});
   }
   const MembershipInterval key_interval = find_key_interval(layout_, membership_interval, name);
-  usage_.count_record(key_interval, name, staged.record, -1);
-  usage_.count_record(key_interval, name, record, 1);
+  usage_.replace_record(key_interval, name, staged.record, record);
   if (recount_ && (!recount_->cursor || make_record_key(membership_interval, name) < *recount_->cursor)) {
     recount_->count_record(membership_interval, name, staged.record, -1);
     recount_->count_record(membership_interval, name, record, 1);
