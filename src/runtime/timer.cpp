@@ -1,14 +1,6 @@
 #include "runtime/timer.h"
 
-#include <algorithm>
-
 namespace tierq {
-namespace {
-
-// The children of a heap entry. Each level that an entry crosses writes to another timer, which no cache holds.
-constexpr std::size_t kArity = 4;
-
-}  // namespace
 
 void Timer::start_at(TimePoint expiry) {
   if (expiry == kNever) {
@@ -63,12 +55,9 @@ void TimerQueue::restore_heap(std::size_t index, Entry entry) {
     heap_[index].timer->heap_index_ = index;
     index = source;
   };
-  while (index > 0 && entry.is_before(heap_[(index - 1) / kArity])) fill_from((index - 1) / kArity);
-  for (std::size_t first = (kArity * index) + 1; first < heap_.size(); first = (kArity * index) + 1) {
-    std::size_t child = first;
-    for (std::size_t other = first + 1; other < std::min(first + kArity, heap_.size()); ++other) {
-      if (heap_[other].is_before(heap_[child])) child = other;
-    }
+  while (index > 0 && entry.is_before(heap_[(index - 1) / 2])) fill_from((index - 1) / 2);
+  for (std::size_t child = (2 * index) + 1; child < heap_.size(); child = (2 * index) + 1) {
+    if (child + 1 < heap_.size() && heap_[child + 1].is_before(heap_[child])) ++child;
     if (!heap_[child].is_before(entry)) break;
     fill_from(child);
   }
