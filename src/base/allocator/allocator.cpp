@@ -4,27 +4,41 @@
 #include <mimalloc.h>
 #include <sys/mman.h>
 
-#include <cstddef>
 #include <memory>
 #endif
 
 namespace tierq {
 
-void reserve_huge_page_arena() {
 #ifdef TIERQ_USE_MIMALLOC
-  constexpr std::size_t kArenaSize = std::size_t{512} << 20U;
-  constexpr std::size_t kAlignment = std::size_t{64} << 20U;  // A multiple of mimalloc's segment size.
-  std::size_t size = kArenaSize + kAlignment;
-  void* start = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+namespace {
+
+// mimalloc gives each thread whole segments of this size and alignment.
+constexpr std::size_t kSegmentSize = std::size_t{32} << 20U;
+
+void add_huge_page_arena(std::size_t segment_count) {
+  const std::size_t size = segment_count * kSegmentSize;
+  std::size_t space = size + kSegmentSize;
+  void* start = mmap(nullptr, space, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (start == MAP_FAILED) return;
-  std::align(kAlignment, kArenaSize, start, size);
-  madvise(start, kArenaSize, MADV_HUGEPAGE);
-  mi_manage_os_memory(start, kArenaSize, /*is_committed=*/true, /*is_large=*/true, /*is_zero=*/true, /*numa_node=*/-1);
+  std::align(kSegmentSize, size, start, space);
+  madvise(start, size, MADV_HUGEPAGE);
+  mi_manage_os_memory(start, size, /*is_committed=*/true, /*is_large=*/true, /*is_zero=*/true, /*numa_node=*/-1);
+}
+
+}  // namespace
+#endif
+
+void reserve_huge_pages_for_main_thread() {
+#ifdef TIERQ_USE_MIMALLOC
+  add_huge_page_arena(1);
 #endif
 }
 
-void share_arena_with_new_threads() {
+void reserve_huge_pages_for_new_threads([[maybe_unused]] std::size_t thread_count) {
 #ifdef TIERQ_USE_MIMALLOC
+  if (thread_count == 0) return;
+  add_huge_page_arena(thread_count);
+  // Otherwise the first segment of a later thread never comes from such an arena.
   mi_option_set(mi_option_eager_commit_delay, 0);
 #endif
 }

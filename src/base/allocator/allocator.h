@@ -1,15 +1,17 @@
 #pragma once
 
+#include <cstddef>
+
 namespace tierq {
 
-// Serves the first 512 MiB of the heap from 2 MiB pages, where the kernel allows it. A process that wakes for a few
-// messages otherwise misses the TLB for nearly every object (journal/2381-huge-pages-for-the-heap.md). These pages
-// never return to the kernel, so their faults and their waste are bounded. Call it before the process's first
-// allocation.
-void reserve_huge_page_arena();
+// Serves the first 32 MiB of the main thread's heap from 2 MiB pages, where the kernel allows it. A process that wakes
+// for a few messages otherwise misses the TLB for nearly every object. The rest grows in small pages, because a virtual
+// machine can take 5 ms for the fault of a huge one (journal/2381-huge-pages-for-the-heap.md). Call it before the
+// process's first allocation.
+void reserve_huge_pages_for_main_thread();
 
-// By default, only the main thread gets its first 32 MiB from that arena, because each thread would occupy that much.
-void share_arena_with_new_threads();
+// The same for the next `thread_count` threads that allocate for the first time.
+void reserve_huge_pages_for_new_threads(std::size_t thread_count);
 
 // Backs all later allocations with 2 MiB pages, where the kernel allows it. For a process with a large, randomly
 // accessed heap: it saves TLB misses and costs tens of MiB.

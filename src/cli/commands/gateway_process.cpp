@@ -206,7 +206,6 @@ Status run_gateway(const std::filesystem::path& config_file) {
   file->gateway.process_id = first.runtime.get_random().draw_bits() | 1U;
   file->gateway.write_registry = std::make_shared<WriteRegistry>();
   retain_freed_memory();
-  share_arena_with_new_threads();
   Status status = configure_process(first.runtime, file->gateway.test_mode, *file);
   boost::asio::thread_pool cache_writer(1);
   attach_cache_file(file->gateway, get_cache_path(config_file), cache_writer, first);
@@ -221,6 +220,7 @@ Status run_gateway(const std::filesystem::path& config_file) {
   // The host stays as it was configured, because it is also a domain of virtual-hosted requests.
   file->s3.listen_address.replace(file->s3.listen_address.rfind(':'), std::string::npos,
                                   s3_address.substr(s3_address.rfind(':')));
+  reserve_huge_pages_for_new_threads(thread_count - 1);
   GatewayThreads threads;
   for (std::size_t index = 1; status.ok() && index < thread_count; ++index)
     status = threads.emplace_back(first).start_thread(*file, index);

@@ -14,7 +14,7 @@ namespace tierq::cli {
 namespace {
 
 // The shared libraries allocate in their initializers, which run before the program's but after this section's.
-[[gnu::section(".preinit_array"), gnu::used]] constexpr auto kReserveArena = &reserve_huge_page_arena;
+[[gnu::section(".preinit_array"), gnu::used]] constexpr auto kReservePages = &reserve_huge_pages_for_main_thread;
 
 // CLI11 names neither an unknown subcommand nor the valid ones.
 std::string format_parse_error(const CLI::App* program, const CLI::Error& error) {
