@@ -144,8 +144,10 @@ Duration Disk::estimate_background_wait(std::uint64_t modeled_size) const {
                                                         nominal_profile_.get_io_cost(modeled_size));
 }
 
+// A slice waits for the tenants and for its ceiling, so both delays add to its duration.
 double Disk::get_background_speed() const {
-  return std::max(kMinBackgroundShare, 1 - tenant_load_) * get_relative_speed();
+  const auto get_delay_factor = [](double fraction) { return (1 / std::max(kMinBackgroundShare, fraction)) - 1; };
+  return get_relative_speed() / (1 + get_delay_factor(1 - tenant_load_) + get_delay_factor(cpu_fraction_));
 }
 
 DiskStats Disk::get_stats() {

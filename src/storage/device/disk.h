@@ -92,7 +92,11 @@ class Disk {
   // False while `get_relative_speed` is only the configured one.
   [[nodiscard]] virtual bool is_speed_measured() const { return true; }
 
-  // The relative speed, times the part of the disk's time that the tenants' recent load would leave to repair.
+  // Sets the part of the disk's time that the node has CPU time for. It affects only `get_background_speed`.
+  void set_cpu_fraction(double fraction) { cpu_fraction_ = fraction; }
+
+  // The relative speed, times the part of the disk's time that the tenants' recent load and the node's CPU time would
+  // leave to repair.
   [[nodiscard]] double get_background_speed() const;
 
   // True if the measured speed is so old that the caller should submit a small read that no cache serves.
@@ -169,6 +173,7 @@ class Disk {
   DiskProfile nominal_profile_;
   Duration device_delay_{};
   double tenant_load_ = 0;  // The moving average of the part of the time that repair cannot take.
+  double cpu_fraction_ = 1;
   TimePoint finish_time_;
 
   // These own their elements.

@@ -33,6 +33,9 @@ constexpr std::uint64_t kMaxMarkSize = 1;
 // The reserve of the default `min_free_bytes`. A larger value refuses shards earlier, but no more records or marks.
 constexpr std::uint64_t kMaxReserveBytes = 128 * kMiB;
 
+// In rounds of maintenance. One late pass of the event loop must not make the node's disks seem slow.
+constexpr double kRepairFractionSmoothing = 8;
+
 constexpr Duration kScrubTimeout = 24h;
 constexpr Duration kProbeTimeout = 2s;
 constexpr int kMaxFailedProbeCount = 4;
@@ -163,15 +166,25 @@ Disk::Io& DiskArray::submit_io(std::uint8_t disk_index, IoKind kind, IoTags tags
   Disk& disk = get_disk(disk_index);
   // A real device would seem slow beside I/O that its scheduler does not know of.
   if (has_real_devices_ && std::exchange(tags.preload, false)) tags.feedback = {.deadline = tags.timeout};
-  if (qos::is_background(tags.io_class)) {
-    double ceiling = cpu_pressure_.get_background_fraction();
-    if (tags.io_class == IoClass::kRepair) {
-      // The share is what the disks of a repair need in order to average the floor.
-      ceiling = std::min(std::max(ceiling, repair_share_), repair_ceiling_);
-    }
-    disk.set_class_ceiling(tags.io_class, ceiling);
+  if (tags.io_class == IoClass::kRepair) {
+    update_repair_ceiling(disk);
+  } else if (qos::is_background(tags.io_class)) {
+    disk.set_class_ceiling(tags.io_class, cpu_pressure_.get_background_fraction());
   }
   return disk.submit_io(kind, tags, std::move(callback));
+}
+
+// The share is what the disks of a repair need in order to average the floor.
+double DiskArray::get_repair_fraction() const {
+  return std::max(cpu_pressure_.get_background_fraction(), repair_share_);
+}
+
+// CPU time belongs to the node, so the disks that have repair I/O also get the fractions of those that have none.
+void DiskArray::update_repair_ceiling(Disk& disk) {
+  const auto active_count = std::ranges::count_if(
+      units_, [&](const Unit& unit) { return unit.disk.get() == &disk || unit.disk->get_repair_count() > 0; });
+  const double ceiling = get_repair_fraction() * static_cast<double>(units_.size()) / static_cast<double>(active_count);
+  disk.set_class_ceiling(IoClass::kRepair, std::min(ceiling, repair_ceiling_));
 }
 
 void DiskArray::load_shard(std::uint8_t disk_index, const ShardId& id, ShardReadMode mode, const Status& io_status,
@@ -419,6 +432,7 @@ void DiskArray::expire_loads() {
 void DiskArray::run_maintenance() {
   storage_.get_device().advance_clock(runtime_.now());
   expire_loads();
+  mean_repair_fraction_ += (get_repair_fraction() - mean_repair_fraction_) / kRepairFractionSmoothing;
   for (std::uint8_t index = 0; index < get_disk_count(); ++index) maintain_disk(index);
   if (runtime_.now() >= recheck_reset_time_) {
     recent_rechecks_.clear();
@@ -435,6 +449,8 @@ void DiskArray::maintain_disk(std::uint8_t disk_index) {
   Unit& unit = units_[disk_index];
   const DeviceMonitor& node_device = storage_.get_device();
   unit.disk->set_device_delay(node_device.get_delay());
+  unit.disk->set_cpu_fraction(mean_repair_fraction_);
+  if (unit.disk->get_repair_count() > 0) update_repair_ceiling(*unit.disk);
   unit.disk->run_maintenance();
   if (!unit.failed && unit.disk->get_stall_duration() >= kHangTimeout && node_device.get_delay() == Duration::zero()) {
     runtime_.get_logger().error("disk {} has failed: its device has completed no I/O for {} s", disk_index,

@@ -186,6 +186,8 @@ class DiskArray {
   void expire_loads();
   void submit_write(std::uint8_t disk_index, CatalogEntry entry, Shard shard, const IoTags& tags,
                     WriteCallback callback);
+  [[nodiscard]] double get_repair_fraction() const;
+  void update_repair_ceiling(Disk& disk);
   void maintain_disk(std::uint8_t disk_index);
   void finish_probe(std::uint8_t disk_index, const Status& status);
   void free_space(std::uint8_t disk_index);
@@ -221,6 +223,7 @@ class DiskArray {
   bool is_index_full_ = false;
   double repair_share_ = 0;
   double repair_ceiling_ = 1;
+  double mean_repair_fraction_ = 1;
   std::size_t max_queued_count_ = 0;
   Counters counters_;
 };

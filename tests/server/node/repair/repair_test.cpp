@@ -38,6 +38,26 @@ class RepairTest : public ClusterFixture {
                   .status());
   }
 
+  // Each pass of the node's event loop starts late, as if the host withheld the CPU.
+  void delay_event_loop(NodeId node) { cluster_->get_node_process(node).set_cpu({.per_pass = 10ms}, 1); }
+
+  // The duration of a long repair read of a lagging target, over its service time.
+  double measure_read_slowdown(DiskId disk) {
+    constexpr int kSliceCount = 20;
+    constexpr std::uint64_t kSliceSize = 2'000'000;
+    const TimePoint start_time = cluster_->get_simulator().now();
+    const IoTags tags{.io_class = IoClass::kRepair,
+                      .feedback = {.weight = 1e6},
+                      .modeled_size = kSliceCount * kSliceSize,
+                      .timeout = 10s};
+    // The disk finds only after the I/O that it lacks the shard.
+    EXPECT_FALSE(call_node(disk.node, ReadShard{{.key = "absent"}, disk.index, tags}, tags.timeout).ok());
+    const double slowdown = to_seconds(cluster_->get_simulator().now() - start_time) /
+                            to_seconds(config_.node.disk_profile.get_io_cost(kSliceSize) * kSliceCount);
+    EXPECT_GE(slowdown, 1);
+    return slowdown;
+  }
+
   struct RepairTotals {
     Duration service_time{};
     std::uint64_t io_bytes = 0;
@@ -85,6 +105,30 @@ TEST_F(RepairTest, DoesNotWaitForATargetThatSlowsDown) {
   run_for(get_write_time() * 3 / 2);
   EXPECT_FALSE(fetch_map().is_rebuilding(fetch_group(), 0));
   expect_whole();
+}
+
+TEST_F(RepairTest, OnlyActiveDiskOfALateNodeGetsTheCpuTimeOfAllItsDisks) {
+  config_.node.disk_count = 8;
+  start_cluster();
+  delay_event_loop(0);
+  client_->start_workers(0, 8);
+  run_for(1s);
+  EXPECT_LT(measure_read_slowdown({0, 0}), 2);
+  client_->stop_workers();
+}
+
+TEST_F(RepairTest, LateNodeQuotesTheWaitForItsCeiling) {
+  start_cluster();
+  delay_event_loop(0);
+  client_->start_workers(0, 8);
+  run_for(4s);
+  const auto get_wait = [&](NodeId node) {
+    return call_node(node, LocateShard{{.key = "absent"}, 0, IoClass::kRepair, 4 * kMiB}).value().wait;
+  };
+  const Cost cost = config_.node.disk_profile.get_io_cost(4 * kMiB);
+  EXPECT_GT(get_wait(0), 2 * cost);
+  EXPECT_LT(get_wait(1), cost);
+  client_->stop_workers();
 }
 
 TEST_F(RepairTest, StatusCountsTheShardsOfTwoEmptyNodesOnlyUntilTheyAreRebuilt) {
