@@ -62,6 +62,31 @@ std::vector<DiskId> find_outliers(const ClusterMap& map, const MemberReports& re
   return slow_disks;
 }
 
+// The disks' background speeds. Gateways avoid a node with a slow machine or link, which leaves all its disks idle. So
+// a node whose mean exceeds the median node's by some factor counts as slower than that node by the same factor.
+DiskValues estimate_target_speeds(const ClusterMap& map, const MemberReports& reports) {
+  DiskValues speeds(map.nodes.size());
+  std::vector<double> means(map.nodes.size());
+  std::vector<double> live_means;
+  for (std::size_t node = 0; node < map.nodes.size(); ++node) {
+    const std::size_t disk_count = map.nodes[node].disks.size();
+    for (std::size_t index = 0; index < disk_count; ++index) {
+      speeds[node].push_back(
+          reports.get_background_speed({static_cast<NodeId>(node), static_cast<std::uint8_t>(index)}));
+      means[node] += speeds[node].back() / static_cast<double>(disk_count);
+    }
+    if (map.nodes[node].up && means[node] > 0) live_means.push_back(means[node]);
+  }
+  if (live_means.empty()) return speeds;
+  std::ranges::sort(live_means);
+  const double median = live_means[live_means.size() / 2];
+  for (std::size_t node = 0; node < map.nodes.size(); ++node) {
+    const double ratio = median / std::max(means[node], median);
+    for (double& speed : speeds[node]) speed *= ratio * ratio;
+  }
+  return speeds;
+}
+
 }  // namespace
 
 bool has_source(const ClusterMap& map, const MemberReports& reports, GroupId id, std::size_t slot) {
@@ -132,6 +157,7 @@ void SlotPlanner::compute_loads() {
   for (std::size_t cell = 0; cell < slot_counts.size(); ++cell) {
     topology_.compute_disk_targets(topology_.get_cells()[cell], slot_counts[cell] / kGroupSize, targets);
   }
+  const DiskValues target_speeds = estimate_target_speeds(map_, reports_);
   for (std::size_t node = 0; node < loads_.size(); ++node) {
     const bool is_eligible = is_node_eligible(map_.nodes[node]);
     for (std::size_t index = 0; index < loads_[node].size(); ++index) {
@@ -141,7 +167,7 @@ void SlotPlanner::compute_loads() {
       const bool is_draining = map_.is_disk_draining(disk);
       load.excess += load.tie_break - (is_draining ? 0 : targets[node] * topology_.get_disk_weight(disk));
       load.accepts_lost_slots = is_shard_target(map_, disk, [this](DiskId other) { return !reports_.is_full(other); });
-      load.background_speed = reports_.get_background_speed(disk);
+      load.background_speed = target_speeds[node][index];
       load.accepts_slots = is_eligible && !is_draining && load.accepts_lost_slots;
     }
   }

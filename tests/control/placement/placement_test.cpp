@@ -22,7 +22,7 @@ class PlacementTest : public testing::Test, public MemberReports {
   [[nodiscard]] bool is_full(DiskId disk) const override { return full_disks_.contains(disk); }
   [[nodiscard]] double get_relative_speed(DiskId disk) const override { return slow_disks_.contains(disk) ? 0.1 : 1; }
   [[nodiscard]] double get_background_speed(DiskId disk) const override {
-    return get_relative_speed(disk) * (busy_disks_.contains(disk) ? 0.15 : 0.4);
+    return get_relative_speed(disk) * (busy_disks_.contains(disk) ? 0.15 : (idle_nodes_.contains(disk.node) ? 1 : 0.4));
   }
   [[nodiscard]] const ClusterMap& get_map() const { return editor_.get_map(); }
 
@@ -118,6 +118,7 @@ class PlacementTest : public testing::Test, public MemberReports {
   std::set<DiskId> full_disks_;
   std::set<DiskId> slow_disks_;
   std::set<DiskId> busy_disks_;
+  std::set<NodeId> idle_nodes_;
   bool are_targets_synced_ = false;
 };
 
@@ -327,6 +328,17 @@ TEST_F(PlacementTest, DoesNotRepairOntoDisksThatTenantsSaturate) {
   SlotPlanner(editor_, *this, kMaxMovesPerDisk, random_).replace_lost_members({});
   EXPECT_EQ(count_slots_on_node(get_map(), 9), 0);
   for (const DiskId disk : busy_disks_) EXPECT_FALSE(count_incoming_slots().contains(disk));
+}
+
+TEST_F(PlacementTest, DoesNotRepairOntoNodesThatTenantsAvoid) {
+  add_nodes(200);
+  create_map();
+  idle_nodes_ = {1, 2, 3, 4, 5};
+  set_out(0, true);
+  ASSERT_EQ(plan_epoch(), 1200);
+  const auto is_on_idle_node = [&](const auto& entry) { return idle_nodes_.contains(entry.first.node); };
+  // An even spread would give them 30 slots.
+  EXPECT_LT(std::ranges::count_if(count_incoming_slots(), is_on_idle_node), 10);
 }
 
 TEST_F(PlacementTest, ReplacesASyncedTargetThatSlowsDownAtMostTwice) {
