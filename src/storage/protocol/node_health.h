@@ -20,10 +20,10 @@ inline Duration get_suspect_timeout(const MapClient& maps) {
 inline Duration get_health_check_interval(const MapClient& maps) { return get_suspect_timeout(maps) / 4; }
 
 // Where frames take long, they also wait long for those of other connections.
-inline bool check_node_responsive(MapClient& maps, NodeId node) {
+inline bool check_node_responsive(MapClient& maps, NodeId node, Duration min_timeout = {}) {
   rpc::Peer& peer = maps.get_node_peer(node);
-  return peer.check_responsive(
-      std::max(maps.get_retry_budget().extend_timeout(get_suspect_timeout(maps)), 2 * peer.get_transfer_time()));
+  return peer.check_responsive(std::max(
+      {maps.get_retry_budget().extend_timeout(get_suspect_timeout(maps)), 2 * peer.get_transfer_time(), min_timeout}));
 }
 
 inline bool is_node_late(MapClient& maps, NodeId node) {

@@ -13,6 +13,10 @@ namespace {
 
 constexpr Duration kLocateTimeout = 500ms;
 
+// Background work waits for further holders for the expected duration of its reads divided by this. Gateways avoid the
+// nodes that answer late, so those often have the idlest disks.
+constexpr int kLingerDivisor = 4;
+
 // A tenant's read is overdue after kOverdueFactor times its expected duration plus kOverdueSlack.
 constexpr int kOverdueFactor = 3;
 constexpr Duration kOverdueSlack = 4ms;
@@ -21,6 +25,10 @@ constexpr Duration kOverdueSlack = 4ms;
 // kRepairOverdueFactor times the duration of the others plus kRepairOverdueSlack.
 constexpr int kRepairOverdueFactor = 10;
 constexpr Duration kRepairOverdueSlack = 2s;
+
+// A background read may be queued for seconds, and its replacement would take as long. So its node may be silent for
+// the expected duration of the reads, up to this bound.
+constexpr Duration kMaxBackgroundSilence = 2s;
 
 // A read at a late node is repeated without the retry budget after this many suspect timeouts. Unlike a lookup, it
 // costs disk time, which a merely distant node does not justify.
@@ -114,7 +122,7 @@ class ReadRound {
       check_time = mark_stalled_reads();
       // Repair retries at once. If it left its reads in the disks' queues, they would cause further refusals.
       const bool must_drain = qos::is_background(context_.io_class) &&
-                              std::ranges::find(reads_, State::kActive, &Read::state) != reads_.end();
+                              std::ranges::any_of(reads_, [this](const Read& read) { return may_finish(read); });
       const ShardMask reachable = find_reachable_shards();
       if (reachable.count() < required_count && !contains_all(reachable, sufficient_) && !must_drain &&
           !may_await_slow_link())
@@ -165,6 +173,8 @@ class ReadRound {
       covered.set(shard_index);
       read.state = State::kActive;
       read.start_time = now;
+      if (qos::is_background(context_.io_class))
+        min_silence_ = std::clamp(read.holder.wait + cost_, min_silence_, kMaxBackgroundSilence);
       rpc::Peer& peer = maps_.get_node_peer(disk.node);
       if (context_.ticket != nullptr)
         read.overdue_time =
@@ -220,10 +230,13 @@ class ReadRound {
     TimePoint check_time =
         now + (context_.ticket == nullptr ? get_suspect_timeout(maps_) : get_health_check_interval(maps_));
     for (Read& read : reads_) {
+      const NodeId node = read.holder.location.disk.node;
+      // The pings replace the connection if the node stays silent, which ends the call.
+      if (read.state == State::kAbandoned && qos::is_background(context_.io_class)) check_node_responsive(maps_, node);
       if (read.state != State::kActive && read.state != State::kOverdue) continue;
       // The disks may have become congested since the read started.
       read.overdue_time = std::max(read.overdue_time, read.start_time + context_.get_min_hedge_delay());
-      if (!check_node_responsive(maps_, read.holder.location.disk.node)) {
+      if (!check_node_responsive(maps_, node, maps_.get_map().nodes[node].up ? min_silence_ : Duration::zero())) {
         read.state = State::kAbandoned;
       } else if (read.overdue_time > now) {
         check_time = std::min(check_time, read.overdue_time);
@@ -233,6 +246,11 @@ class ReadRound {
       }
     }
     return check_time;
+  }
+
+  [[nodiscard]] bool may_finish(const Read& read) const {
+    return read.state == State::kActive ||
+           (read.state == State::kAbandoned && maps_.get_map().is_disk_up(read.holder.location.disk));
   }
 
   [[nodiscard]] bool is_stalled_at_late_node(const Read& read, TimePoint now) const {
@@ -280,6 +298,7 @@ class ReadRound {
   ShardMask sufficient_;
   ShardSet& shards_;
   Status last_error_;
+  Duration min_silence_{};  // A node that has been silent for less keeps its read.
   std::size_t outcome_count_ = 0;
   TimePoint outcome_time_ = runtime_.get_recent_time();  // Of the last outcome, or the start.
   Signal outcome_signal_;
@@ -344,6 +363,7 @@ Task<ShardSurvey> ShardReader::survey_shards(StripeRef stripe) {
 Task<ShardSurvey> ShardReader::ask_candidates(StripeRef stripe, std::vector<ShardLocation> candidates, IoClass io_class,
                                               TimePoint deadline, Duration linger_duration) {
   const std::uint64_t modeled_size = stripe.record.layout.get_modeled_shard_size(stripe.stripe);
+  const Cost cost = maps_.get_map().disk_profile.get_io_cost(modeled_size);
   rpc::CallSet<LocateShard> calls(maps_.get_client());
   std::vector<bool> is_awaited(candidates.size());
   for (std::uint32_t tag = 0; tag < candidates.size(); ++tag) {
@@ -372,7 +392,9 @@ Task<ShardSurvey> ShardReader::ask_candidates(StripeRef stripe, std::vector<Shar
     if (!outcome->result->present) continue;
     holders.push_back({candidates[outcome->tag], outcome->result->wait});
     if (found.set(candidates[outcome->tag].shard_index).count() >= stripe.record.layout.get_required_shard_count()) {
-      deadline = std::min(deadline, runtime_.now() + linger_duration);
+      const Duration read_duration = std::ranges::max(holders, {}, &ShardHolder::wait).wait + cost;
+      const Duration background_linger = qos::is_background(io_class) ? read_duration / kLingerDivisor : Duration{};
+      deadline = std::min(deadline, runtime_.now() + std::max(linger_duration, background_linger));
     }
   }
   std::ranges::sort(holders, {}, [](const ShardHolder& holder) {

@@ -131,6 +131,33 @@ TEST_F(RepairTest, LateNodeQuotesTheWaitForItsCeiling) {
   client_->stop_workers();
 }
 
+TEST_F(RepairTest, ReadsFromADistantNodeIfItsDiskIsFastest) {
+  config_.node.disk_profile.bytes_per_second = 1'000'000;
+  start_repair_of_large_object();
+  const Group group = fetch_group();
+  const DiskId source = group.disks[1];
+  cluster_->get_node_process(source.node).set_link_fault({.round_trip = 50ms});
+  for (const std::size_t slot : {2, 3}) slow_down_disk(group.disks[slot]);
+  run_for(8s);
+  const auto get_read_bytes = [&] {
+    return call_node(source.node, GetNodeStats{}).value().disks[source.index].repair_bytes;
+  };
+  const std::uint64_t initial_bytes = get_read_bytes();
+  run_for(5s);
+  EXPECT_GT(get_read_bytes() - initial_bytes, 5 * kShardSize);
+}
+
+TEST_F(RepairTest, RepeatsNoReadsWhileTheLinkOfTheTargetLosesPackets) {
+  config_.node.disk_profile.bytes_per_second = 1'000'000;
+  start_repair_of_large_object();
+  SimProcess& target = cluster_->get_node_process(fetch_group().disks[0].node);
+  target.set_link_fault({.round_trip = 2ms, .loss_probability = 0.5});
+  expect_whole();
+  const RepairTotals totals = sum_repair_totals();
+  EXPECT_GT(totals.restored_bytes, 50 * kShardSize);
+  EXPECT_LE(totals.io_bytes, 7 * totals.restored_bytes);
+}
+
 TEST_F(RepairTest, StatusCountsTheShardsOfTwoEmptyNodesOnlyUntilTheyAreRebuilt) {
   config_.node_count = 12;
   config_.node.disk_profile.io_time = 10ms;
