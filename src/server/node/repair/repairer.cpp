@@ -24,10 +24,6 @@ constexpr std::size_t kUrgentWorkerCount = 8;
 constexpr double kUrgentWeight = 1e14;
 constexpr double kUrgencyFactor = 16;
 
-// A write completes a shard, so it goes ahead of the reads of equal targets. With a strict priority, the reads that a
-// lagging target needs from another target's disk would wait for most of that one's repair.
-constexpr float kWriteWeightFactor = 2;
-
 constexpr Duration kRetryDelay = 250ms;
 constexpr Duration kCommitTimeout = 2s;
 
@@ -341,22 +337,21 @@ std::uint8_t Repairer::get_shard_index(const Membership& membership, const Strip
   return node_.memberships.locate_key(stripe.key).get_shard_index(membership.slot);
 }
 
-IoTags Repairer::make_write_tags(const Membership& membership, const StripeRef& stripe, IoClass io_class) const {
+IoTags Repairer::make_write_tags(const StripeRef& stripe, IoClass io_class) const {
   const std::uint64_t modeled_size = stripe.record.layout.get_modeled_shard_size(stripe.stripe);
   const Cost cost = node_.maps.get_map().disk_profile.get_io_cost(modeled_size);
   return {.io_class = io_class,
-          .feedback = {.weight = kWriteWeightFactor * compute_weight(membership)},
+          .feedback = {.has_priority = true},
           .modeled_size = modeled_size,
           .timeout = std::max(kMinTimeout, cost * kTimeoutFactor)};
 }
 
 Task<Result<Shard>> Repairer::read_shard(const Membership& membership, StripeRef stripe, ShardHolders holders,
                                          IoClass io_class) {
-  const IoTags tags = make_write_tags(membership, stripe, io_class);
   return reader_.read_shard(stripe, get_shard_index(membership, stripe), std::move(holders),
                             {.io_class = io_class,
-                             .deadline = node_.runtime.now() + tags.timeout,
-                             .background_weight = tags.feedback.weight / kWriteWeightFactor});
+                             .deadline = node_.runtime.now() + make_write_tags(stripe, io_class).timeout,
+                             .background_weight = compute_weight(membership)});
 }
 
 Task<Repairer::Outcome> Repairer::restore_shard(const Membership& membership, StripeRef stripe) {
@@ -410,7 +405,7 @@ Task<Repairer::Outcome> Repairer::restore_shard(const Membership& membership, St
 Task<Repairer::Outcome> Repairer::store_shard(const Membership& membership, StripeRef stripe, Shard shard,
                                               IoClass io_class) {
   // A busy reply is retried until `deadline`, since a new attempt would repeat the reads.
-  const IoTags tags = make_write_tags(membership, stripe, io_class);
+  const IoTags tags = make_write_tags(stripe, io_class);
   const Cost cost = node_.maps.get_map().disk_profile.get_io_cost(tags.modeled_size);
   const TimePoint deadline = node_.runtime.now() + tags.timeout;
   Status status;
@@ -455,7 +450,7 @@ Task<Repairer::Outcome> Repairer::restore_on_substitute(const Membership& member
 
   const Result<Shard> shard = co_await read_shard(membership, stripe, survey.holders, IoClass::kRepair);
   if (!shard.ok()) co_return shard.status();
-  const IoTags tags = make_write_tags(membership, stripe, IoClass::kRepair);
+  const IoTags tags = make_write_tags(stripe, IoClass::kRepair);
   const SharedView data = SharedView::take_bytes(shard->data);
   Status status;
   for (const ShardLocation substitute : substitutes) {

@@ -64,7 +64,7 @@ class Repairer {
   Task<Result<Shard>> read_shard(const Membership& membership, StripeRef stripe, ShardHolders holders,
                                  IoClass io_class);
   [[nodiscard]] std::uint8_t get_shard_index(const Membership& membership, const StripeRef& stripe) const;
-  [[nodiscard]] IoTags make_write_tags(const Membership& membership, const StripeRef& stripe, IoClass io_class) const;
+  [[nodiscard]] IoTags make_write_tags(const StripeRef& stripe, IoClass io_class) const;
 
   NodeState node_;
   std::function<void()> on_slot_restored_;

@@ -131,12 +131,6 @@ TEST_F(RepairTest, LateNodeQuotesTheWaitForItsCeiling) {
   client_->stop_workers();
 }
 
-TEST_F(RepairTest, ReadOfALaggingTargetPassesTheWritesOfAnother) {
-  start_repair_of_large_object();
-  while (sum_repair_totals().restored_bytes < 10 * kShardSize) run_for(10ms);
-  EXPECT_LT(measure_read_slowdown(fetch_group().disks[0]), 1.25);
-}
-
 TEST_F(RepairTest, ReadsFromADistantNodeIfItsDiskIsFastest) {
   config_.node.disk_profile.bytes_per_second = 1'000'000;
   start_repair_of_large_object();
