@@ -31,6 +31,7 @@ enum class MessageType : std::uint8_t {
   kProbeDisks = 47,
   kRestoreRecords = 170,
   kRetryRepair = 171,
+  kListCompleteGroups = 172,
   kListChanges = 185,
   kFetchRecords = 186,
   kCheckStop = 187,
@@ -42,6 +43,7 @@ enum class MessageType : std::uint8_t {
   kWriteClaims = 49,
   kReportFlows = 50,
   kCopyClaims = 52,
+  kExchangeTokens = 53,
 
   // Cluster map, heartbeats, tenants and administration: 64 to 95.
   kFindLeader = 64,
