@@ -38,6 +38,26 @@ class RepairTest : public ClusterFixture {
                   .status());
   }
 
+  // Each pass of the node's event loop starts late, as if the host withheld the CPU.
+  void delay_event_loop(NodeId node) { cluster_->get_node_process(node).set_cpu({.per_pass = 10ms}, 1); }
+
+  // The duration of a long repair read of a lagging target, over its service time.
+  double measure_read_slowdown(DiskId disk) {
+    constexpr int kSliceCount = 20;
+    constexpr std::uint64_t kSliceSize = 2'000'000;
+    const TimePoint start_time = cluster_->get_simulator().now();
+    const IoTags tags{.io_class = IoClass::kRepair,
+                      .feedback = {.weight = 1e6},
+                      .modeled_size = kSliceCount * kSliceSize,
+                      .timeout = 10s};
+    // The disk finds only after the I/O that it lacks the shard.
+    EXPECT_FALSE(call_node(disk.node, ReadShard{{.key = "absent"}, disk.index, tags}, tags.timeout).ok());
+    const double slowdown = to_seconds(cluster_->get_simulator().now() - start_time) /
+                            to_seconds(config_.node.disk_profile.get_io_cost(kSliceSize) * kSliceCount);
+    EXPECT_GE(slowdown, 1);
+    return slowdown;
+  }
+
   struct RepairTotals {
     Duration service_time{};
     std::uint64_t io_bytes = 0;
@@ -85,6 +105,57 @@ TEST_F(RepairTest, DoesNotWaitForATargetThatSlowsDown) {
   run_for(get_write_time() * 3 / 2);
   EXPECT_FALSE(fetch_map().is_rebuilding(fetch_group(), 0));
   expect_whole();
+}
+
+TEST_F(RepairTest, OnlyActiveDiskOfALateNodeGetsTheCpuTimeOfAllItsDisks) {
+  config_.node.disk_count = 8;
+  start_cluster();
+  delay_event_loop(0);
+  client_->start_workers(0, 8);
+  run_for(1s);
+  EXPECT_LT(measure_read_slowdown({0, 0}), 2);
+  client_->stop_workers();
+}
+
+TEST_F(RepairTest, LateNodeQuotesTheWaitForItsCeiling) {
+  start_cluster();
+  delay_event_loop(0);
+  client_->start_workers(0, 8);
+  run_for(4s);
+  const auto get_wait = [&](NodeId node) {
+    return call_node(node, LocateShard{{.key = "absent"}, 0, IoClass::kRepair, 4 * kMiB}).value().wait;
+  };
+  const Cost cost = config_.node.disk_profile.get_io_cost(4 * kMiB);
+  EXPECT_GT(get_wait(0), 2 * cost);
+  EXPECT_LT(get_wait(1), cost);
+  client_->stop_workers();
+}
+
+TEST_F(RepairTest, ReadsFromADistantNodeIfItsDiskIsFastest) {
+  config_.node.disk_profile.bytes_per_second = 1'000'000;
+  start_repair_of_large_object();
+  const Group group = fetch_group();
+  const DiskId source = group.disks[1];
+  cluster_->get_node_process(source.node).set_link_fault({.round_trip = 50ms});
+  for (const std::size_t slot : {2, 3}) slow_down_disk(group.disks[slot]);
+  run_for(8s);
+  const auto get_read_bytes = [&] {
+    return call_node(source.node, GetNodeStats{}).value().disks[source.index].repair_bytes;
+  };
+  const std::uint64_t initial_bytes = get_read_bytes();
+  run_for(5s);
+  EXPECT_GT(get_read_bytes() - initial_bytes, 5 * kShardSize);
+}
+
+TEST_F(RepairTest, RepeatsNoReadsWhileTheLinkOfTheTargetLosesPackets) {
+  config_.node.disk_profile.bytes_per_second = 1'000'000;
+  start_repair_of_large_object();
+  SimProcess& target = cluster_->get_node_process(fetch_group().disks[0].node);
+  target.set_link_fault({.round_trip = 2ms, .loss_probability = 0.5});
+  expect_whole();
+  const RepairTotals totals = sum_repair_totals();
+  EXPECT_GT(totals.restored_bytes, 50 * kShardSize);
+  EXPECT_LE(totals.io_bytes, 7 * totals.restored_bytes);
 }
 
 TEST_F(RepairTest, StatusCountsTheShardsOfTwoEmptyNodesOnlyUntilTheyAreRebuilt) {
