@@ -229,6 +229,10 @@ class ControllerProcess final : public Controller {
     const TimePoint now = runtime_.now();
     if (change == kElection) leader_polls_.answer_all();
     if (change == kMap) map_server_.answer_all();
+    if (change == kMap && !(is_leader() && get_map().groups.empty())) {
+      map_server_.send_refusals();
+      tenant_server_.send_refusals();
+    }
     if (change == kTenants) tenant_server_.answer_all();
     if (change != kTime) return;
     upgrade_.update_role(is_leader());
@@ -257,7 +261,7 @@ class ControllerProcess final : public Controller {
           if (!refusal.ok()) {
             responder.send_error(refusal);
           } else if (request.requires_groups && request.cursor.cluster_id == 0 && get_map().groups.empty()) {
-            responder.send_error(absl::UnavailableError("the cluster has no groups yet"));
+            feed.refuse_until_groups(request, responder, /*waits=*/is_leader());
           } else if (is_leader() || (terms_.has_caught_up() && feed.has_changes(request.cursor))) {
             feed.handle_poll(request, responder);
           } else {

@@ -27,12 +27,21 @@ class FeedServer {
     }
   }
 
+  // For a reader that needs a map with groups. The refusal makes it search all controllers, so if `waits`, it is sent
+  // only by `send_refusals` or at the poll's timeout.
+  void refuse_until_groups(const Request& request, const rpc::Responder<Request>& responder, bool waits) {
+    refused_polls_.add_poll(request, responder, runtime_.now());
+    if (!waits) send_refusals();
+  }
+  void send_refusals() { refused_polls_.answer_all(); }
+
   // Call after the feed has changed.
   void answer_all() { idle_polls_.answer_all(); }
 
   // A reader whose turn has not come gets an empty update before its own timeout, and asks again.
   void answer_expired(TimePoint now) {
     idle_polls_.answer_expired(now);
+    refused_polls_.answer_expired(now);
     std::erase_if(replies_, [&](const auto& entry) {
       if (entry.second.expiry > now) return false;
       entry.second.responder.send_reply({.latest_version = feed_.get_version()});
@@ -76,6 +85,9 @@ class FeedServer {
   Runtime& runtime_;
   FeedSource& feed_;
   PollQueue<Request> idle_polls_;
+  PollQueue<Request> refused_polls_{[](const Request& /*request*/, const auto& responder) {
+    responder.send_error(absl::UnavailableError("the cluster has no groups yet"));
+  }};
   std::multimap<std::uint64_t, PendingReply, std::greater<>> replies_;
   Timer timer_;
 };
