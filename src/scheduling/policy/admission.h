@@ -125,6 +125,9 @@ class Admission {
     return {};
   }
 
+  // Reports the `duration` of a request's successful lookup, which includes the network's queues.
+  virtual void record_lookup(Duration /*duration*/) {}
+
   // Whether the next request of `tenant` is likely to have `qos::Feedback::has_priority`.
   [[nodiscard]] virtual bool expects_priority(TenantId /*tenant*/) const { return false; }
 

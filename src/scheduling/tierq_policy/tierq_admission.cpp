@@ -19,6 +19,9 @@ namespace {
 constexpr std::size_t kHeldCountPerDisk = 10;
 constexpr std::size_t kMinHeldCount = 6144;
 
+// A slow network may limit a gateway to this many I/O units in flight.
+constexpr int kMinLinkUnitCount = 64;
+
 constexpr int kCpuWaitSmoothing = 16;
 
 // Without a newer receipt, the disks are unreachable rather than busy.
@@ -31,9 +34,9 @@ Status make_unknown_tenant_status(TenantId tenant) {
   return absl::PermissionDeniedError(fmt::format("tenant {} does not exist", tenant));
 }
 
-Status make_throttled_status(TenantId tenant, std::string_view cause, Duration retry_delay) {
+Status make_throttled_status(TenantId tenant, std::string_view cause, Duration retry_delay, Duration max_delay = 1s) {
   return make_busy_status(fmt::format("tenant {} is throttled: {}", tenant, cause),
-                          std::clamp<Duration>(retry_delay, share::kRetryDelay, 1s));
+                          std::clamp<Duration>(retry_delay, share::kRetryDelay, max_delay));
 }
 
 }  // namespace
@@ -126,8 +129,7 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
     if (admission_.window_.try_resume(*this, now())) co_return absl::OkStatus();
     admission_.dequeue_operations(link_);
     if (state == State::kResuming && admission_.get_queued_count() > admission_.get_queue_bound()) {
-      co_return make_throttled_status(tenant, "the disks are working off a stall",
-                                      admission_.window_.get_latency().mean);
+      co_return admission_.make_excess_status(tenant);
     }
     while (state == State::kResuming) {
       if (!co_await signal.wait_until(deadline))
@@ -202,6 +204,7 @@ TierqAdmission::TierqAdmission(MapClient& maps, Runtime& runtime)
       profile_(maps.get_map().disk_profile),
       id_(runtime.get_random().draw_bits() | 1U),
       window_(profile_.get_unit_cost()),
+      link_window_(qos::get_latency_allowance(profile_.io_time), kMinLinkUnitCount * profile_.get_unit_cost()),
       limit_shares_(id_, maps) {
   for (const GroupId group : share::select_claim_groups(maps.get_map())) {
     const std::size_t index = links_.size();
@@ -286,6 +289,20 @@ void TierqAdmission::set_policy_version(std::uint64_t version) {
   limit_shares_.set_policy_version(version);
 }
 
+void TierqAdmission::record_lookup(Duration duration) {
+  const TimePoint now = runtime_.get_recent_time();
+  const bool was_bounded = link_window_.is_bounded();
+  link_window_.record_lookup(duration, window_.get_in_flight(), now);
+  if (was_bounded) resume_operations(now);
+}
+
+// Refusals and retries cross the saturated link too, so the client stays away for as long as an admitted request takes.
+Status TierqAdmission::make_excess_status(TenantId tenant) const {
+  const Duration latency = window_.get_latency().mean;
+  if (!link_window_.is_bounded()) return make_throttled_status(tenant, "the disks are working off a stall", latency);
+  return make_throttled_status(tenant, "the gateway's network is saturated", latency, qos::kPromiseWindow / 2);
+}
+
 bool TierqAdmission::expects_priority(TenantId tenant) const {
   return tenants_.contains(tenant) && get_client(tenant).is_congested() &&
          get_client(tenant).get_flow_status(tenant).is_under_reservation;
@@ -317,9 +334,12 @@ std::size_t TierqAdmission::get_held_bound() const {
   return std::max(kHeldCountPerDisk * window_.cluster.disk_count, kMinHeldCount) / window_.cluster.client_count;
 }
 
-// Releases with priority ignore the window, and after a stall all tenants have saved for some.
-bool TierqAdmission::has_excess_in_flight() const {
+// Releases with priority ignore the window, and after a stall all tenants have saved for some. `price` is that of the
+// request which has just been released.
+bool TierqAdmission::has_excess_in_flight(Cost price) const {
   const Cost in_flight = window_.get_in_flight();
+  if (link_window_.is_bounded() && (window_.get_resuming_count() > 0 || !link_window_.has_room(in_flight - price)))
+    return true;
   return in_flight > std::max(window_.get_size(), window_.get_base_window()) * 3 / 2 &&
          qos::to_double(in_flight) > static_cast<double>(get_held_bound()) * window_.get_meter().get_mean_io_cost();
 }
@@ -374,6 +394,7 @@ Status TierqAdmission::check_queue_space(TenantId tenant, ClassIndex traffic_cla
                               ((8 * reserved_part) + (weighted_part / 8)) * free_count)) {
     return absl::OkStatus();
   }
+  if (link_window_.is_bounded()) return make_excess_status(tenant);
   // Formatting a status costs more than the rest of a refusal.
   TenantEntry& state = entry->second;
   if (const Duration latency = window_.get_latency().mean;
@@ -474,11 +495,13 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
     is_admitted = co_await limit_shares_.wait_for_admission(tenant, request.deadline, end_time);
     ticket->record_wait(WaitCause::kLimit, start_time);
   }
-  if (is_admitted && ticket->state == qos::Operation::State::kActive && has_excess_in_flight()) {
+  if (is_admitted && ticket->state == qos::Operation::State::kActive && has_excess_in_flight(ticket->price)) {
     window_.defer_operation(*ticket);
     dequeue_operations(link);
-    is_admitted = request.is_continuation || ticket->state != qos::Operation::State::kResuming ||
-                  get_queued_count() <= get_queue_bound();
+    if (!request.is_continuation && ticket->state == qos::Operation::State::kResuming &&
+        get_queued_count() > get_queue_bound()) {
+      co_return make_excess_status(tenant);
+    }
     const TimePoint start_time = runtime_.now();
     while (is_admitted && ticket->state == qos::Operation::State::kResuming)
       is_admitted = co_await ticket->signal.wait_until(refusal_time);
@@ -490,6 +513,7 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
   if (!tenants_.contains(tenant)) co_return make_unknown_tenant_status(tenant);
   if (is_admitted) co_return std::unique_ptr<Ticket>(std::move(ticket));
   ticket.reset();
+  if (!request.is_continuation && link_window_.is_bounded()) co_return make_excess_status(tenant);
   // The wait has already paced this client.
   if (!request.is_continuation || request.is_transfer_start)
     co_return make_throttled_status(tenant, "the request was not admitted in time for its deadline", {});
@@ -521,11 +545,18 @@ qos::Backlog TierqAdmission::prepare_report(std::size_t link_index) {
   return others;
 }
 
+void TierqAdmission::resume_operations(TimePoint now) {
+  while (link_window_.has_room(window_.get_in_flight())) {
+    qos::Operation* operation = window_.dequeue_resumed(now);
+    if (operation == nullptr) return;
+    static_cast<StripeTicket*>(operation)->signal.notify();
+  }
+}
+
 void TierqAdmission::dequeue_operations(SequencerLink& link) {
   const TimePoint now = runtime_.now();
   if (link.get_client().is_congested()) congestion_time_ = now;
-  while (qos::Operation* operation = window_.dequeue_resumed(now))
-    static_cast<StripeTicket*>(operation)->signal.notify();
+  resume_operations(now);
   while (qos::Operation* operation = link.get_client().dequeue(now))
     static_cast<StripeTicket*>(operation)->signal.notify();
   link.schedule_report();

@@ -6,6 +6,7 @@
 
 #include "scheduling/policy/admission.h"
 #include "scheduling/share/rate_limit/rate_limit_client.h"
+#include "scheduling/tierq_policy/link_window.h"
 #include "scheduling/tierq_policy/sequencer_link.h"
 
 namespace tierq {
@@ -23,6 +24,7 @@ class TierqAdmission final : public Admission {
   Status check_queue_space(TenantId tenant, ClassIndex traffic_class) override;
   Status check_transfer_space(TenantId tenant, ClassIndex traffic_class) override;
   [[nodiscard]] ContinuationDelay estimate_continuation_delay(TenantId tenant, ClassIndex traffic_class) const override;
+  void record_lookup(Duration duration) override;
   [[nodiscard]] bool expects_priority(TenantId tenant) const override;
   [[nodiscard]] bool can_correct_price(TenantId tenant, ClassIndex traffic_class) const override;
   Task<Result<std::unique_ptr<Ticket>>> admit_request(AdmissionRequest request) override;
@@ -62,11 +64,13 @@ class TierqAdmission final : public Admission {
   [[nodiscard]] double get_charged_count(TenantId tenant, const TenantEntry& entry, ClassIndex traffic_class) const;
   void add_rates(const qos::TenantRates& rates, double sign);
   [[nodiscard]] std::size_t get_held_bound() const;
-  [[nodiscard]] bool has_excess_in_flight() const;
+  [[nodiscard]] bool has_excess_in_flight(Cost price) const;
   [[nodiscard]] std::size_t get_queue_bound() const;
   [[nodiscard]] bool may_queue_first_request(const qos::TenantRates& rates) const;
   [[nodiscard]] TimePoint get_refusal_time(const AdmissionRequest& request) const;
   qos::Backlog prepare_report(std::size_t link_index);
+  [[nodiscard]] Status make_excess_status(TenantId tenant) const;
+  void resume_operations(TimePoint now);
   void dequeue_operations(SequencerLink& link);
 
   MapClient& maps_;
@@ -84,6 +88,7 @@ class TierqAdmission final : public Admission {
   Epoch filled_epoch_ = 0;                           // Of `qos::ClusterLoad::filled_fraction`.
   TimePoint filled_update_time_ = TimePoint::min();  // The earliest for its next update.
   qos::ClientWindow window_;
+  LinkWindow link_window_;
   share::RateLimitClient limit_shares_;
   std::deque<SequencerLink> links_;
 };

@@ -1,1 +1,1 @@
-tierq_add_test(resources tierq_resources tierq_runtime_sim)
+tierq_add_test(resources tierq_resources tierq_tierq_policy tierq_runtime_sim)

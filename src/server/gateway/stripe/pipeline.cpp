@@ -121,7 +121,9 @@ Task<Result<Lookup>> Pipeline::run_first_round(const Bytes& key, LookupOptions o
   options.is_spare = cpu.is_step_spare();
   StartWindow::Slot slot(cpu.get_start_window());
   Result<Lookup> lookup = co_await look_up_record(maps, key, options);
-  if (lookup.ok()) slot.record_finish(lookup->cpu_delay);
+  if (!lookup.ok()) co_return lookup;
+  slot.record_finish(lookup->cpu_delay);
+  admission->record_lookup(lookup->duration);
   co_return lookup;
 }
 

@@ -45,6 +45,26 @@ TEST_F(LinkCapacityTest, GatewayOnASlowLinkTransfersEachShardOnce) {
   }
 }
 
+TEST_F(LinkCapacityTest, GatewayAboveItsPacketRateKeepsItsGoodput) {
+  start_with_small_objects();
+  SimProcess& gateway = cluster_->get_gateway_process(0);
+  gateway.set_link_capacity({.bits_per_second = 2000 * 8e5, .queue_length = 20'000, .segment_overhead = 100'000});
+  const auto measure_goodput = [&](int rate, Duration duration) {
+    latencies_.clear();
+    for (int index = 0; index < rate * to_seconds(duration); ++index) {
+      gateway.spawn(read_object(campaign::RegisterClient::get_key_name(index % kKeyCount)));
+      run_for(Duration(1s) / rate);
+    }
+    const auto count = std::ranges::count_if(latencies_, [](Duration latency) { return latency != Duration::max(); });
+    return static_cast<double>(count) / to_seconds(duration);
+  };
+  const double initial_goodput = measure_goodput(250, 3s);
+  EXPECT_GT(initial_goodput, 245);
+  measure_goodput(1000, 10s);
+  EXPECT_GT(measure_goodput(1000, 5s), 0.85 * initial_goodput);
+  run_for(30s);
+}
+
 TEST_F(LinkCapacityTest, RepairOntoANodeWithASlowLinkEnds) {
   config_.controller.out_timeout = 30s;
   start_cluster();
