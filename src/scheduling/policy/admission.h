@@ -128,6 +128,9 @@ class Admission {
   // Reports the `duration` of a request's successful lookup, which includes the network's queues.
   virtual void record_lookup(Duration /*duration*/) {}
 
+  // How long a reply to a client may wait in those queues.
+  [[nodiscard]] virtual Duration get_reply_delay() const { return {}; }
+
   // Whether the next request of `tenant` is likely to have `qos::Feedback::has_priority`.
   [[nodiscard]] virtual bool expects_priority(TenantId /*tenant*/) const { return false; }
 

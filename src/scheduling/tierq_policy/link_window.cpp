@@ -14,11 +14,15 @@ void LinkWindow::record_lookup(Duration duration, Cost in_flight, TimePoint now)
   base_duration_ = std::min(base_duration_, duration);
   if (now - duration < period_.start_time) return;
   period_.min_duration = std::min(period_.min_duration, duration);
+  period_.max_duration = std::max(period_.max_duration, duration);
   period_.max_in_flight = std::max(period_.max_in_flight, in_flight);
   // The lookups that a stall has held up all end at once, and must not make up a period.
   if (++period_.lookup_count == 1) period_.end_time = now + std::max(max_delay_, std::min(duration, 2 * max_delay_));
   if (period_.lookup_count < kMinLookupCount || now < period_.end_time) return;
+  if (!size_) bound_time_ = now;
   resize_window();
+  const bool is_slow = size_ || period_.min_duration > max_delay_;
+  reply_delay_ = is_slow ? std::max(2 * (period_.max_duration - base_duration_), reply_delay_ * 7 / 8) : Duration{};
   period_ = {.start_time = now};
 }
 

@@ -22,6 +22,10 @@ constexpr std::size_t kMinHeldCount = 6144;
 // A slow network may limit a gateway to this many I/O units in flight.
 constexpr int kMinLinkUnitCount = 64;
 
+// A new request waits at most this long for room on a saturated network, and a refused one at most this long to retry.
+constexpr Duration kMaxLinkWait = 1s;
+constexpr Duration kMaxLinkRetryDelay = 5s;
+
 constexpr int kCpuWaitSmoothing = 16;
 
 // Without a newer receipt, the disks are unreachable rather than busy.
@@ -100,7 +104,7 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
         !is_reserved() || (now() >= request_deadline && link_.get_client().get_flow_status(tenant).is_backlogged);
     const bool is_deferred = is_over_reservation && admission_.congestion_time_ >= release_time;
     const bool is_released_late = release_time - arrival_time_ > expiry - release_time;
-    return (is_deferred || is_released_late) && admission_.receipt_time_ > now() - kMaxReceiptAge;
+    return (is_deferred || is_released_late || admission_.get_reply_delay() > Duration::zero()) && admission_.receipt_time_ > now() - kMaxReceiptAge;
   }
 
   [[nodiscard]] Duration get_min_hedge_delay() const override {
@@ -127,6 +131,8 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
       record_wait(WaitCause::kLimit, start_time);
       if (state == State::kFinished) co_return make_unknown_tenant_status(tenant);
     }
+    // On a saturated network, every lookup would pass for a stall.
+    if (state == State::kActive && admission_.link_window_.is_bounded()) co_return absl::OkStatus();
     if (admission_.window_.try_resume(*this, now())) co_return absl::OkStatus();
     admission_.dequeue_operations(link_);
     if (state == State::kResuming && admission_.get_queued_count() > admission_.get_queue_bound()) {
@@ -298,11 +304,12 @@ void TierqAdmission::record_lookup(Duration duration) {
   if (was_bounded) resume_operations(now);
 }
 
-// Refusals and retries cross the saturated link too, so the client stays away for as long as an admitted request takes.
+// Refusals and retries cross the saturated link too, so the retry delay grows with the saturation's duration.
 Status TierqAdmission::make_excess_status(TenantId tenant) const {
-  const Duration latency = window_.get_latency().mean;
-  if (!link_window_.is_bounded()) return make_throttled_status(tenant, "the disks are working off a stall", latency);
-  return make_throttled_status(tenant, "the gateway's network is saturated", latency, qos::kPromiseWindow / 2);
+  if (!link_window_.is_bounded())
+    return make_throttled_status(tenant, "the disks are working off a stall", window_.get_latency().mean);
+  return make_throttled_status(tenant, "the gateway's network is saturated",
+                               runtime_.now() - link_window_.get_bound_time(), kMaxLinkRetryDelay);
 }
 
 bool TierqAdmission::expects_priority(TenantId tenant) const {
@@ -505,8 +512,10 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
       co_return make_excess_status(tenant);
     }
     const TimePoint start_time = runtime_.now();
+    const bool is_wait_bounded = link_window_.is_bounded() && !request.is_continuation;
+    const TimePoint end_time = is_wait_bounded ? std::min(refusal_time, start_time + kMaxLinkWait) : refusal_time;
     while (is_admitted && ticket->state == qos::Operation::State::kResuming)
-      is_admitted = co_await ticket->signal.wait_until(refusal_time);
+      is_admitted = co_await ticket->signal.wait_until(end_time);
     ticket->record_wait(WaitCause::kCapacity, start_time);
   }
   if (is_admitted) limit_shares_.add_pending_request(tenant, ticket->price, ticket->pending_request);

@@ -25,6 +25,7 @@ class TierqAdmission final : public Admission {
   Status check_transfer_space(TenantId tenant, ClassIndex traffic_class) override;
   [[nodiscard]] ContinuationDelay estimate_continuation_delay(TenantId tenant, ClassIndex traffic_class) const override;
   void record_lookup(Duration duration) override;
+  [[nodiscard]] Duration get_reply_delay() const override { return link_window_.get_reply_delay(); }
   [[nodiscard]] bool expects_priority(TenantId tenant) const override;
   [[nodiscard]] bool can_correct_price(TenantId tenant, ClassIndex traffic_class) const override;
   Task<Result<std::unique_ptr<Ticket>>> admit_request(AdmissionRequest request) override;

@@ -127,10 +127,12 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
                                              : authenticator_.authenticate_request(*request, runtime_.get_wall_time());
   if (!identity.ok()) co_return identity.status();
   const std::optional<UnconfirmedKeys> unconfirmed_keys = objects_.get_unconfirmed_keys(identity->secret_key);
-  const Result<RequestOptions> options = parse_request_options(*request, get_arrival_time());
+  Result<RequestOptions> options = parse_request_options(*request, get_arrival_time());
   if (!options.ok()) co_return options.status();
   // Until its turn, the request holds nothing of its tenant's shares. It keeps half of its time for the rest.
   const TimePoint now = runtime_.now();
+  if (options->deadline > now && options->deadline != kNever)
+    options->deadline = now + objects_.get_usable_timeout(options->deadline - now);
   const Duration timeout = std::min(options->deadline, now + kAdmissionTimeout) - now;
   const TenantId cpu_account = get_cpu_account(identity->tenant, identity->traffic_class);
   const bool has_turn = co_await objects_.get_resources().cpu.wait_for_turn(

@@ -41,8 +41,10 @@ TEST_F(LinkWindowTest, KeepsAQueueShortAndTheLinkBusyAndEndsWithIt) {
     ASSERT_LT(queue(in_flight_), 2 * kMaxDelay);
     ASSERT_GE(in_flight_, 200ms);
   }
+  EXPECT_GE(window_.get_reply_delay(), queue(in_flight_));
   run_load(1s, 1ms);
   EXPECT_FALSE(window_.is_bounded());
+  EXPECT_EQ(window_.get_reply_delay(), 0s);
 }
 
 TEST_F(LinkWindowTest, DistanceBecomesTheBaseline) {

@@ -172,7 +172,7 @@ Result<RequestContext> NativeServer::accept_header(NativeSession& session, nativ
   }
   header.key.insert(header.key.begin(), native::kKeyPrefix);
   return RequestContext{.tenant = tenant->id,
-                        .deadline = runtime_.now() + timeout,
+                        .deadline = runtime_.now() + objects_.get_usable_timeout(timeout),
                         .preload = header.preload,
                         .cancellation = &session.get_cancellation(),
                         .unconfirmed_keys = objects_.get_unconfirmed_keys(key.secret_key),

@@ -263,6 +263,9 @@ class ObjectService {
   // How long a request that is read now may have waited in its socket because this process did not run.
   [[nodiscard]] virtual Duration get_recent_pause() const { return {}; }
 
+  // The part of a client's `timeout` in which a reply can still cross the network's queues.
+  [[nodiscard]] virtual Duration get_usable_timeout(Duration timeout) const { return timeout; }
+
   // A client protocol calls this once for each of its replies, for the metrics.
   virtual void record_outcome(RequestOutcome /*outcome*/) {}
 };

@@ -60,6 +60,9 @@ class ObjectStore final : public ObjectService {
     return {.current = maps_.get_map().epoch, .settled = maps_.get_map().tombstone_epoch};
   }
   [[nodiscard]] Duration get_recent_pause() const override { return pauses_.get_recent_pause(); }
+  [[nodiscard]] Duration get_usable_timeout(Duration timeout) const override {
+    return pipeline_ ? timeout - std::min(pipeline_->admission->get_reply_delay(), timeout / 2) : timeout;
+  }
   void record_outcome(RequestOutcome outcome) override { meter_.record_outcome(outcome); }
 
   // The requests that wait for admission or for their first turn at the CPU.
