@@ -61,7 +61,7 @@ TEST_F(LinkCapacityTest, GatewayAboveItsPacketRateKeepsItsGoodput) {
   const double initial_goodput = measure_goodput(250, 3s);
   EXPECT_GT(initial_goodput, 245);
   measure_goodput(1000, 10s);
-  EXPECT_GT(measure_goodput(1000, 5s), 0.85 * initial_goodput);
+  EXPECT_GT(measure_goodput(1000, 5s), 0.95 * initial_goodput);
   run_for(30s);
 }
 
