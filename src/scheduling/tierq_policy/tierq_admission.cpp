@@ -104,7 +104,8 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
         !is_reserved() || (now() >= request_deadline && link_.get_client().get_flow_status(tenant).is_backlogged);
     const bool is_deferred = is_over_reservation && admission_.congestion_time_ >= release_time;
     const bool is_released_late = release_time - arrival_time_ > expiry - release_time;
-    return (is_deferred || is_released_late || admission_.get_reply_delay() > Duration::zero()) && admission_.receipt_time_ > now() - kMaxReceiptAge;
+    return (is_deferred || is_released_late || admission_.get_reply_delay() > Duration::zero()) &&
+           admission_.receipt_time_ > now() - kMaxReceiptAge;
   }
 
   [[nodiscard]] Duration get_min_hedge_delay() const override {
