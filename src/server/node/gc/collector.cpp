@@ -1,5 +1,6 @@
 #include "server/node/gc/collector.h"
 
+#include "base/random.h"
 #include "storage/protocol/shard_reader.h"
 #include "storage/store/tail_stripe.h"
 
@@ -20,6 +21,11 @@ constexpr Duration kWakeUpDelay = 25ms;
 
 // A key's search starts over after a pause of one to two times this length.
 constexpr Duration kCursorLifetime = 5s;
+
+std::uint64_t hash_known_shard(std::uint8_t disk_index, const KnownShard& shard) {
+  return shard.version.write_id ^
+         mix_bits((std::uint64_t{shard.first_stripe} << 16U) | (std::uint64_t{shard.shard_index} << 8U) | disk_index);
+}
 
 }  // namespace
 
@@ -43,7 +49,12 @@ void Collector::enqueue_release(Release release) {
   }
 }
 
+bool Collector::has_delayed_release(std::uint8_t disk_index, const KnownShard& shard) const {
+  return delayed_shards_.contains(hash_known_shard(disk_index, shard));
+}
+
 void Collector::delay_release(Release release) {
+  if (release.shard) delayed_shards_.insert(hash_known_shard(release.disk_index, *release.shard));
   if (releases_.empty()) release_signal_.notify();
   releases_.push_back({node_.runtime.now() + node_.config.collection_delay, std::move(release)});
 }
@@ -113,6 +124,7 @@ void Collector::expire_search_cursors(TimePoint now) {
 
 std::size_t Collector::erase_known_shards(Release release) {
   const KnownShard shard = release.shard.value_or(KnownShard{});
+  delayed_shards_.erase(hash_known_shard(release.disk_index, shard));
   if (is_pinned(shard.version)) {
     delay_release(std::move(release));
     return 0;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
@@ -21,6 +22,10 @@ class Collector {
 
   // Schedules the erasure for `collection_delay` from now, or for now if the key is that of a tail stripe.
   void enqueue_release(Release release);
+
+  // Whether a release that starts at the first stripe of `shard` waits for its delay. It may be false for one that was
+  // enqueued twice.
+  [[nodiscard]] bool has_delayed_release(std::uint8_t disk_index, const KnownShard& shard) const;
 
   // Keeps the shards of `version` for another `collection_delay`.
   void pin_version(Version version);
@@ -61,6 +66,7 @@ class Collector {
   TimePoint start_time_;
   LastUseTable last_uses_{node_};
   std::deque<PendingRelease> releases_;
+  absl::btree_set<std::uint64_t> delayed_shards_;  // Hashes of the known shards of `releases_`.
   absl::flat_hash_map<std::pair<std::uint8_t, Bytes>, SearchCursor> search_cursors_;  // By disk index and key.
   TimePoint cursor_expiry_time_;
 

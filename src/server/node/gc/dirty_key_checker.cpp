@@ -34,9 +34,7 @@ Task<> DirtyKeyChecker::check_dirty_keys() {
         if (entry.disk_index != index && entry.disk_index != DirtyKeyQueue::kEveryDisk) continue;
         if (!co_await check_dirty_key(index, entry.key)) unresolved.emplace_back(index, &entry.key);
         ++checked_count;
-        if (const Duration pause = node_.disks.get_cpu_pressure().get_background_pause(); pause > Duration::zero()) {
-          co_await sleep_for(node_.runtime, pause);
-        }
+        co_await yield_to_tenants();
       }
       DirtyKeyQueue::stage_removal(batch, entry);
       previous = entry;
@@ -61,15 +59,21 @@ Task<bool> DirtyKeyChecker::check_dirty_key(std::uint8_t disk_index, const Bytes
   std::vector<CatalogEntry>& shards = *entries;
   const auto get_name = [](const CatalogEntry& entry) { return std::pair(entry.id.version, entry.id.shard_index); };
   std::ranges::sort(shards, {}, [&](const CatalogEntry& entry) { return std::pair(get_name(entry), entry.id.stripe); });
+  Version quorum_base;
   for (auto first = shards.begin(), last = first; first != shards.end(); first = last) {
     last = std::ranges::upper_bound(first, shards.end(), get_name(*first), {}, get_name);
     const ShardId& id = first->id;
     if (node_.memberships.is_current_shard(disk_index, id)) continue;
-    const ShardAction action = co_await choose_action(disk_index, id);
+    const KnownShard known{id.version, id.shard_index, id.stripe, (last - 1)->id.stripe - id.stripe + 1};
+    // Every overwrite of the last `collection_delay` has left such a shard, and a lookup would only release it again.
+    if (collector_.has_delayed_release(disk_index, known)) {
+      is_resolved = false;
+      continue;
+    }
+    const ShardAction action = co_await choose_action(disk_index, id, quorum_base);
     is_resolved = is_resolved && action == ShardAction::kErase;
     if (action == ShardAction::kRelease) {
-      const KnownShard shards_to_erase{id.version, id.shard_index, id.stripe, (last - 1)->id.stripe - id.stripe + 1};
-      collector_.enqueue_release({.key = id.key, .disk_index = disk_index, .shard = shards_to_erase});
+      collector_.enqueue_release({.key = id.key, .disk_index = disk_index, .shard = known});
     } else if (action == ShardAction::kErase) {
       std::for_each(first, last,
                     [&](const CatalogEntry& entry) { node_.disks.get_shards(disk_index).erase_shard(entry.id); });
@@ -100,7 +104,20 @@ void DirtyKeyChecker::notify_lacking_member(const ShardId& id, const Lookup& loo
     notices_.report_stale_group(location.get_member(map, id.shard_index).node, location.get_group());
 }
 
-Task<DirtyKeyChecker::ShardAction> DirtyKeyChecker::choose_action(std::uint8_t disk_index, const ShardId& id) {
+// The pause paces the calls of `is_delay_over`, since a hot key has thousands of versions.
+Task<DirtyKeyChecker::ShardAction> DirtyKeyChecker::choose_overwritten_action(const ShardId& id) {
+  co_await yield_to_tenants();
+  co_return co_await collector_.is_delay_over(id) ? ShardAction::kErase : ShardAction::kRelease;
+}
+
+Task<> DirtyKeyChecker::yield_to_tenants() {
+  if (const Duration pause = node_.disks.get_cpu_pressure().get_background_pause(); pause > Duration::zero())
+    co_await sleep_for(node_.runtime, pause);
+}
+
+Task<DirtyKeyChecker::ShardAction> DirtyKeyChecker::choose_action(std::uint8_t disk_index, const ShardId& id,
+                                                                  Version& quorum_base) {
+  if (quorum_base > id.version) co_return co_await choose_overwritten_action(id);
   const ClusterMap& map = node_.maps.get_map();
   const KeyLocation location = node_.memberships.locate_key(id.key);
   if (node_.memberships.is_assigned_disk(disk_index, id)) {
@@ -117,7 +134,8 @@ Task<DirtyKeyChecker::ShardAction> DirtyKeyChecker::choose_action(std::uint8_t d
   if (!lookup.ok() || lookup->group_epoch != map.get_group_epoch(location.get_group(map))) co_return ShardAction::kKeep;
   const Record& record = lookup->record;
   const Version base = record.get_rank().position.base;
-  if (base > id.version) co_return co_await collector_.is_delay_over(id) ? ShardAction::kErase : ShardAction::kRelease;
+  quorum_base = base;
+  if (base > id.version) co_return co_await choose_overwritten_action(id);
   // A plain write between `base` and a conditional write's version still ranks above that write.
   if (record.version > id.version)
     co_return id.version == base || id.version.epoch < lookup->settled_epoch ? ShardAction::kRelease

@@ -23,7 +23,12 @@ class DirtyKeyChecker {
   // Yields false if `key` needs another check.
   Task<bool> check_dirty_key(std::uint8_t disk_index, const Bytes& key);
   bool has_own_shards(std::uint8_t disk_index, const Bytes& key);
-  Task<ShardAction> choose_action(std::uint8_t disk_index, const ShardId& id);
+
+  // Versions below `quorum_base` are known to be overwritten. A lookup sets it, for the key's other versions.
+  Task<ShardAction> choose_action(std::uint8_t disk_index, const ShardId& id, Version& quorum_base);
+
+  Task<ShardAction> choose_overwritten_action(const ShardId& id);
+  Task<> yield_to_tenants();
   void notify_lacking_member(const ShardId& id, const Lookup& lookup);
 
   NodeState node_;

@@ -35,6 +35,25 @@ TEST_F(CollectionTest, WorkForAHotKeyIsLinearInItsPinnedVersions) {
   expect_clean_except_tail_stripe_traces(0s);
 }
 
+TEST_F(CollectionTest, SweepLooksUpNoVersionWhoseReleaseIsPending) {
+  constexpr std::uint64_t kWriteCount = 400;
+  config_.node.collection_delay = 60s;
+  config_.node.sweep_interval = 20s;
+  start_cluster();
+  const auto count_frames_of_sweeps = [&] {
+    const std::uint64_t frame_count = cluster_->get_simulator().get_network().get_frame_count();
+    run_for(config_.node.sweep_interval);
+    return cluster_->get_simulator().get_network().get_frame_count() - frame_count;
+  };
+  run_for(config_.node.collection_delay);
+  const std::uint64_t idle_frame_count = count_frames_of_sweeps();
+  for (std::uint32_t count = 0; count < kWriteCount; ++count)
+    expect_ok(client_->write_key(count % 100, {1000, kStripeSize}));
+  // A lookup by each holder of each version would be 162 frames per write.
+  EXPECT_LT(count_frames_of_sweeps(), idle_frame_count + (30 * kWriteCount));
+  expect_collection();
+}
+
 TEST_F(CollectionTest, RestartedNodeCollectsTheShardsOfItsLostReleases) {
   start_cluster();
   write_all_keys();
