@@ -1,5 +1,7 @@
 #include "control/client/node_wall_clock.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <functional>
 #include <iterator>
@@ -17,6 +19,19 @@ constexpr std::size_t kMinVoteCount = 4;
 // Nodes that may share a clock: those of a rack or, without that label, of a host.
 std::string_view get_clock_domain(const NodeInfo& node) {
   return node.rack.empty() ? std::string_view(node.address).substr(0, node.address.rfind(':')) : node.rack;
+}
+
+// Whether `votes` include all samples of several racks, and of most racks that have any.
+bool has_rack_majority(const ClusterMap& map, const auto& samples, const auto& votes) {
+  if (votes.size() < 2) return false;
+  absl::flat_hash_map<std::string_view, bool> rack_votes;
+  for (const auto& sample : samples) {
+    if (sample.node >= map.nodes.size() || map.nodes[sample.node].rack.empty()) return false;
+    const bool has_voted = std::ranges::any_of(votes, [&](const auto& vote) { return vote.node == sample.node; });
+    rack_votes.try_emplace(map.nodes[sample.node].rack, true).first->second &= has_voted;
+  }
+  const std::size_t count = std::ranges::count_if(rack_votes, [](const auto& entry) { return entry.second; });
+  return count >= 2 && 2 * count > rack_votes.size();
 }
 
 }  // namespace
@@ -45,9 +60,9 @@ Duration NodeWallClock::correct_time(const ClusterMap& map, Duration own_time, T
     decltype(samples_) votes;
     std::ranges::copy_if(samples_, std::back_inserter(votes),
                          [&](const Sample& sample) { return sign * (sample.offset - own_offset) > kTolerance; });
-    if (votes.size() < kMinVoteCount || 2 * votes.size() <= samples_.size() ||
-        has_several_domains(votes) != has_several_domains(samples_))
-      continue;
+    const bool has_node_majority = votes.size() >= kMinVoteCount && 2 * votes.size() > samples_.size() &&
+                                   has_several_domains(votes) == has_several_domains(samples_);
+    if (!has_node_majority && !has_rack_majority(map, samples_, votes)) continue;
     std::ranges::sort(votes, {}, &Sample::offset);
     return now.time_since_epoch() + votes[votes.size() / 2].offset;
   }

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "server/s3/cluster_service_fixture.h"
 
 namespace tierq::s3 {
@@ -67,17 +65,14 @@ TEST_F(RackClockTest, OneRackWithAWrongClockChangesNothing) {
   EXPECT_EQ(count_objects_after_pass(), 200);
 }
 
-using KnownIssueRackClock = RackClockTest;
-
-TEST_F(KnownIssueRackClock, AGatewayThatSharesARacksWrongClockDatesNoObjectByIt) {
+TEST_F(RackClockTest, AGatewayThatSharesARacksWrongClockDatesNoObjectByIt) {
   set_rack_skew(-3 * 24h);
   set_gateway_skew(-3 * 24h);
   for (int index = 0; index < 200; ++index) run_call({"PUT", fmt::format("/bucket/{}", index), "data"});
   set_rack_skew(0s);
   set_gateway_skew(0s);
   for (int index = 0; index < 10; ++index) run_call({"HEAD", fmt::format("/bucket/{}", index)});
-  const std::size_t object_count = count_objects_after_pass();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(object_count, 200), "object_count");
+  EXPECT_EQ(count_objects_after_pass(), 200);
 }
 
 }  // namespace
