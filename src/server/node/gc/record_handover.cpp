@@ -10,6 +10,8 @@
 #include "server/node/startup/voted_epoch_table.h"
 #include "storage/protocol/abandoned_write.h"
 #include "storage/protocol/record_reader.h"
+#include "storage/protocol/stripe_restorer.h"
+#include "storage/store/tail_stripe.h"
 
 namespace tierq {
 namespace {
@@ -27,14 +29,23 @@ bool requires_import(MapClient& maps, GroupId group, Epoch epoch) {
          maps.get_feed().get_history().starts_after({.version = epoch});
 }
 
+// Whether the write of the unconfirmed `entry` may apply now even if it was never answered.
+bool may_apply_late(const ClusterMap& map, const KeyedRecord& entry) {
+  const Record& record = entry.record;
+  if (!map.is_upgrade_finalized()) return false;
+  // A plain delete needs no shards, and may apply as it does from a member that has kept its slot.
+  if (!record.exists && !record.position) return true;
+  // Collections rely on an expired write never applying. A conditional object may be a manifest without its parts.
+  return record.version.epoch >= map.min_write_epoch &&
+         (!record.exists || (!record.position && !record.whole_layout && !is_tail_stripe_key(entry.key)));
+}
+
 // Seven members had a confirmed record, so the group still has it unless seven have restarted or joined since. The node
 // has voted in `group` in `voted_epoch` or later.
 bool may_be_lost(const NodeState& node, GroupId group, const KeyedRecord& entry, Epoch voted_epoch) {
   const ClusterMap& map = node.maps.get_map();
   const Epoch epoch = entry.record.version.epoch;
-  // An unanswered plain delete needs no shards, and may apply as it does from a member that has kept its slot.
-  const bool is_plain_delete = !entry.record.exists && !entry.record.position && map.is_upgrade_finalized();
-  if (!(entry.record.is_confirmed || is_plain_delete) || !is_importable(entry) ||
+  if (!(entry.record.is_confirmed || may_apply_late(map, entry)) || !is_importable(entry) ||
       count_changed_members(map, group, epoch) < kCommitQuorum)
     return false;
   if (epoch >= map.tombstone_epoch && !requires_import(node.maps, group, epoch)) return true;
@@ -66,12 +77,24 @@ bool lacks_all_shards(const Lookup& lookup, const Record& record) {
          std::ranges::none_of(lookup.shards, [](const auto& shard) { return shard && shard->present; });
 }
 
+// An interrupted write must not replace an object unless it is as redundant as an acknowledged one.
+Task<Status> restore_shards(MapClient& maps, KeyedRecord& entry, TimePoint deadline) {
+  ShardReader reader(maps);
+  ShardWriter writer(maps);
+  RecordWriter records(maps);
+  StripeRestorer restorer(maps, reader, writer, records);
+  co_return (
+      co_await restorer.restore_shards(entry.key, entry.record, {.io_class = IoClass::kRepair, .deadline = deadline}))
+      .status();
+}
+
 Task<Status> hand_over_record(NodeState node, const KeyedRecord& entry, absl::flat_hash_set<Bytes>& kept_keys) {
   const TimePoint deadline = node.runtime.now() + kRecordTimeout;
   const Result<Lookup> lookup = co_await look_up_record(node.maps, entry.key, {.deadline = deadline});
   if (!lookup.ok()) co_return lookup.status();
   // A conditional write that started later may have fenced an unconfirmed record.
-  if (!entry.record.is_confirmed && (!lookup->record.exists || lookup->record.version > entry.record.version))
+  if (!entry.record.is_confirmed &&
+      ((!entry.record.exists && !lookup->record.exists) || lookup->record.version >= entry.record.version))
     co_return absl::OkStatus();
   const bool is_missing = is_missing_record(node.maps.get_map(), entry.key, entry.record, *lookup);
   // The lookup may have brought a newer map.
@@ -83,7 +106,16 @@ Task<Status> hand_over_record(NodeState node, const KeyedRecord& entry, absl::fl
 
   KeyedRecord located_entry = entry;
   located_entry.record.add_locations(list_own_locations(node, entry));
-  co_return (co_await commit_imported_record(node.maps, located_entry, *lookup, /*is_referenced=*/false, deadline))
+  if (!entry.record.is_confirmed && entry.record.exists) {
+    // Another former member may return with the shards before the write expires.
+    if (!(co_await restore_shards(node.maps, located_entry, node.runtime.now() + kRecordTimeout)).ok()) {
+      kept_keys.insert(entry.key);
+      co_return absl::OkStatus();
+    }
+    if (!may_apply_late(node.maps.get_map(), entry)) co_return absl::OkStatus();
+  }
+  co_return (co_await commit_imported_record(node.maps, located_entry, *lookup, /*is_referenced=*/false,
+                                             node.runtime.now() + kRecordTimeout))
       .status();
 }
 

@@ -362,6 +362,16 @@ class FormerHolderTest : public UnnoticedRollbackTest {
     run_for(30s);
     return read_value();
   }
+
+  Bytes read_after_unconfirmed_return(const std::function<void()>& before_return = [] {}) {
+    stop_members_and_writer();
+    clear_current_confirmations();
+    replace_current_members();
+    before_return();
+    start_current_volumes();
+    run_for(30s);
+    return read_value();
+  }
 };
 
 TEST_F(FormerHolderTest, HandsOverADelete) {
@@ -400,6 +410,45 @@ TEST_F(FormerHolderTest, HandsOverAnUnconfirmedDelete) {
   start_current_volumes();
   run_for(30s);
   EXPECT_EQ(read_value(), kDeleted);
+}
+
+TEST_F(FormerHolderTest, HandsOverAnUnconfirmedPutWithItsCopy) {
+  start_and_save_snapshots();
+  write_value("new");
+  EXPECT_EQ(read_after_unconfirmed_return(), "new");
+  expect_whole();
+}
+
+// It may be of an interrupted write, which must not replace a readable object.
+TEST_F(FormerHolderTest, HandsOverNoUnconfirmedPutWithoutACopy) {
+  start_and_save_snapshots({7, 8});
+  write_value("new");
+  EXPECT_EQ(read_after_unconfirmed_return(), "old");
+}
+
+TEST_F(FormerHolderTest, HandsOverAnUnconfirmedConditionalDelete) {
+  start_and_save_snapshots();
+  // The other nodes would commit their copies of the proposal.
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+    if (std::ranges::count(snapshot_nodes_, node) + std::ranges::count(current_nodes_, node) > 0) continue;
+    snapshot_nodes_.push_back(node);
+    cluster_->save_disk_snapshot(node);
+  }
+  RequestContext context = make_context();
+  context.expected_version = run_task(get_objects().read_record(context, Bytes(kKey))).value().version;
+  expect_ok(run_task(get_objects().delete_object(context, Bytes(kKey))));
+  EXPECT_EQ(read_after_unconfirmed_return(), kDeleted);
+}
+
+TEST_F(FormerHolderTest, AnUnconfirmedPutUndoesNoLaterConditionalWrite) {
+  start_and_save_snapshots();
+  write_value("new");
+  const Bytes value = read_after_unconfirmed_return([this] {
+    RequestContext context = make_context();
+    context.expected_version = run_task(get_objects().read_record(context, Bytes(kKey))).value().version;
+    expect_ok(run_task(get_objects().delete_object(context, Bytes(kKey))));
+  });
+  EXPECT_EQ(value, kDeleted);
 }
 
 TEST_F(FormerHolderTest, AddsItsCopyToARecordThatAnotherHasHandedOver) {
