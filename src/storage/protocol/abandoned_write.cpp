@@ -42,11 +42,6 @@ bool may_be_abandoned(const ClusterMap& map, std::string_view key, const Record&
                       Version highest_version) {
   // A tail stripe replaces nothing.
   if (record.is_confirmed || holder_count > kMaxFaultCount || is_tail_stripe_key(key)) return false;
-  // Seven members may have been rolled back, and the holders of a small object may have its copies.
-  const GroupId group = KeyLocation(key, map.groups.size()).get_group();
-  if (highest_version <= record.version && record.layout.is_small() &&
-      count_changed_members(map, group, record.version.epoch) >= kGroupSize - kMaxFaultCount)
-    return false;
   // A conditional write that started later ranks below `record`, which its writer could not see.
   return highest_version > record.version || is_outdated(map, key, record);
 }
