@@ -9,7 +9,6 @@
 #include "storage/protocol/abandoned_write.h"
 #include "storage/protocol/commit_round.h"
 #include "storage/protocol/node_health.h"
-#include "storage/protocol/record_reader.h"
 #include "storage/store/key_location.h"
 
 namespace tierq {
@@ -284,21 +283,14 @@ Task<Status> AcknowledgedWrites::finish_write(GroupId group, const Write& write,
 }
 
 Task<bool> AcknowledgedWrites::replay_write(const Write& write, Epoch group_epoch, TimePoint deadline) {
-  // A missing write keeps this gateway from reading the group, until the operator restarts it or the write returns.
-  const Record record = wire::decode<Record>(write.encoded_record).value_or(Record{});
-  const ReadRecord request{.key = write.key, .group_epoch = group_epoch};
-  const ClusterMap& map = maps_.get_map();
-  rpc::CallSet<ReadRecord> calls(maps_.get_client());
-  for (const DiskId disk : map.groups[KeyLocation(write.key, map.groups.size()).get_group()].disks)
-    calls.start_call(disk.node, maps_.get_node_peer(disk.node), request);
+  const CommitRecord request{.key = write.key,
+                             .group_epoch = group_epoch,
+                             .record = wire::decode<Record>(write.encoded_record).value_or(Record{}),
+                             .is_write_back = true};
+  CommitRound round(maps_, request, {});
   const TimePoint end_time = runtime_.now() + maps_.get_retry_budget().extend_timeout(kAttemptTimeout);
-  std::size_t holder_count = 0;
-  while (holder_count < kReadQuorum) {
-    const auto outcome = co_await calls.wait_for_outcome(std::min(deadline, end_time));
-    if (!outcome) co_return false;
-    if (outcome->result.ok() && outcome->result->record.get_rank() >= record.get_rank()) ++holder_count;
-  }
-  co_return true;
+  const Status status = co_await round.collect_votes(kReadQuorum, std::min(deadline, end_time));
+  co_return status.ok();
 }
 
 }  // namespace tierq
