@@ -173,6 +173,27 @@ TEST_P(SupersededVolumeTest, DoesNotCountAsASurvivor) {
   EXPECT_EQ(read_record("key").metadata, "new");
 }
 
+// The second volume of node 0 votes for a write, and no controller learns that its slots are complete.
+TEST_F(ImportOrderTest, AVolumeWhoseSuccessorHasVotedDoesNotCountAsASurvivor) {
+  write_value("key", "old");
+  run_for(1s);
+  const SimDisk volume = cluster_->get_node_disk(0);
+  const Epoch epoch = fetch_map().epoch;
+  restart_node(0, RestartDisk::kEmpty);
+  while (std::ranges::max(fetch_map().groups[0].join_epochs) <= epoch) run_for(1ms);
+  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
+    cluster_->kill_process(cluster_->get_controller_process(index));
+  run_for(1s);
+  lose_holders_of_new_value();
+  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
+    expect_ok(cluster_->restart_process(cluster_->get_controller_process(index)));
+  run_for(20s);
+  EXPECT_EQ(mistakes_->import_volume(volume, {.is_latest = true}).value().restored_group_count, 0);
+  run_for(10s);
+  const Result<Record> record = run_task(get_objects().read_record(make_context(), "key"));
+  EXPECT_FALSE(record.ok()) << "the group serves the value " << record->metadata;
+}
+
 // Version 0.6.0 confirms no record. The parameter is whether its write is so old that `tombstone_epoch` has passed it.
 // Otherwise the volume has no earlier record that is confirmed.
 class EarlierReleaseImportTest : public ImportOrderTest, public testing::WithParamInterface<bool> {
@@ -210,6 +231,15 @@ TEST_F(KnownIssueImport, RepeatsTheDeletionsOfAnEmptyBucketAndOfAnUpload) {
     const bool exists = read_record(key).exists;
     EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(exists), "exists");
   }
+}
+
+// The group is lost throughout, so the volume in between has never voted.
+TEST_F(KnownIssueImport, RestoresASlotThatWasEmptiedTwice) {
+  const SimDisk last_volume = lose_holders_of_new_value();
+  restart_node(3, RestartDisk::kEmpty);
+  run_for(10s);
+  const ImportResult result = mistakes_->import_volume(last_volume, {.is_latest = true}).value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(result.restored_group_count, 0), "restored_group_count");
 }
 
 // The controllers had a write count of the volume that shows the snapshot's age.

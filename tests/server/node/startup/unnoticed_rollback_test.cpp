@@ -337,20 +337,35 @@ TEST_F(UnnoticedRollbackTest, AnUnconfirmedWriteSurvivesOnMembersThatStartWithTh
   EXPECT_EQ(read_value(), "new");
 }
 
-// The commit reaches only the two members without a copy, and then all members lose power. No volume is rolled back.
-TEST_F(UnnoticedRollbackTest, AnExpiredInterruptedPutOnLateMembersReplacesNoObject) {
+// The commit reaches only the two members without a copy, which drop it. They are rolled back to it after the
+// collection of its shards.
+TEST_F(UnnoticedRollbackTest, AnInterruptedPutOnTwoSnapshotsReplacesNoObject) {
   shorten_collection();
   start_and_save_snapshots({7, 8});
-  const auto writer = run_task(get_objects().create_object(make_context(), Bytes(kKey), Layout::for_size(3))).value();
+  auto writer = run_task(get_objects().create_object(make_context(), Bytes(kKey), Layout::for_size(3))).value();
   expect_ok(run_task(writer->write_stripe(0, "new", get_deadline())));
   run_for(100ms);
-  for (const NodeId node : snapshot_nodes_) cluster_->pause_process(cluster_->get_node_process(node));
+  for (const NodeId node : snapshot_nodes_)
+    cluster_->get_simulator().get_network().add_partition({&cluster_->get_gateway_process(0)},
+                                                          {&cluster_->get_node_process(node)});
   EXPECT_FALSE(run_task(writer->commit({}, cluster_->get_gateway_process(0).now() + 50ms)).ok());
-  stop_members();
-  for (const NodeId node : snapshot_nodes_) restart_node(node);
+  for (const NodeId node : current_nodes_) {
+    cluster_->save_disk_snapshot(node);
+    kill_node(node);
+  }
+  writer.reset();
+  restart_writer();
+  cluster_->heal_partitions();
   run_for(30s);
   start_current_volumes();
   run_for(30s);
+  ASSERT_EQ(read_value(), "old");
+
+  stop_members();
+  for (const NodeId node : snapshot_nodes_) restart_node(node);
+  run_for(10s);
+  for (const NodeId node : current_nodes_) restart_node(node, RestartDisk::kStale);
+  run_for(10s);
   EXPECT_EQ(read_value(), "old");
 }
 
