@@ -29,7 +29,7 @@ void MapEditor::assign_slot(GroupId id, std::size_t slot, DiskId disk) {
                                            .source = holder,
                                            .is_source_complete = holder != disk && !group.has_backfill(slot)});
   }
-  if (map_.is_upgrade_finalized() && entry->source_join_epoch == 0) entry->source_join_epoch = group.join_epochs[slot];
+  if (map_.is_upgrade_finalized()) entry->source_join_epoch = group.join_epochs[slot];
   group.disks[slot] = disk;
   group.join_epochs[slot] = get_next_epoch();
 }
