@@ -199,7 +199,7 @@ Task<> AcknowledgedWrites::expire_writes() {
           return map.nodes[disk.node].up && map.nodes[disk.node].boot_epoch <= write.group_epoch;
         };
         const auto reporting_count = std::ranges::count_if(map.groups[group].disks, is_reporting);
-        if (std::cmp_greater_equal(reporting_count, kCommitQuorum) && &write != &writes_[group].back()) ++write.reported_tick_count;
+        if (std::cmp_greater_equal(reporting_count, kCommitQuorum)) ++write.reported_tick_count;
         if (write.reported_tick_count == kMaxReportedTickCount) byte_count_ -= write.get_size();
       }
       std::erase_if(writes_[group],

@@ -13,7 +13,7 @@ namespace tierq {
 inline constexpr Duration kStartTimeout = 6s;
 
 // How long after their start they wait for the gateways in any case. See `AcknowledgedWrites`.
-inline constexpr Duration kReplayDelay = 2s;
+inline constexpr Duration kReplayDelay = 250ms;
 
 // The members that have answered a merge, the merging one included.
 class SourceCount {
