@@ -1,5 +1,5 @@
-// The CPU time of one of the nine sequencers of the full target: 128 clients, 333 Zipf tenants and 222,000 requests per
-// second. One iteration is 5 ms of virtual time, and only `process_report` is timed. The codec and sockets are not.
+// The CPU time of one of the nine sequencers of the full target: 1,200 clients, 333 Zipf tenants and 222,000 requests
+// per second. One iteration is 5 ms of virtual time, and only `process_report` is timed. The codec and sockets are not.
 
 #include <benchmark/benchmark.h>
 
@@ -15,7 +15,7 @@ namespace {
 
 constexpr Cost kUnitCost = 500us;
 constexpr Duration kStep = 5ms;
-constexpr std::uint32_t kClientCount = 128;
+constexpr std::uint32_t kClientCount = 1200;
 constexpr TenantId kTenantCount = 333;
 constexpr int kRequestCountPerStep = 1110;
 
@@ -30,7 +30,7 @@ struct Client {
   qos::SequencerClient flows;
 };
 
-// If `is_congested`, every request asks, and every client reports in every step. Otherwise it reports in every tenth.
+// If `is_congested`, every request asks, and every client reports in every tenth step, and otherwise in every 50th.
 void measure_sequencer(benchmark::State& state, bool is_congested) {
   qos::Sequencer sequencer(kUnitCost, 1s);
   std::deque<Client> clients;
@@ -54,7 +54,7 @@ void measure_sequencer(benchmark::State& state, bool is_congested) {
     }
     Duration elapsed{};
     for (std::size_t index = 0; index < kClientCount; ++index) {
-      if (!is_congested && (index + (now.time_since_epoch() / kStep)) % 10 != 0) continue;
+      if ((index + (now.time_since_epoch() / kStep)) % (is_congested ? 10 : 50) != 0) continue;
       qos::SequencerReport report = clients[index].flows.make_report(now);
       report.timeout = 1s;
       const auto start_time = std::chrono::steady_clock::now();

@@ -78,8 +78,9 @@ class Sequencer {
     LinkedList<Flow> queue;
     std::size_t active_flow_count = 0;
     bool may_raise_shares = false;
-    Cost in_flight{};             // With the grants on the way.
-    TimePoint due_time = kNever;  // Of the next release, if it is the last that a window lacks.
+    TimePoint scan_time = TimePoint::min();  // When `flows` are next counted.
+    Cost in_flight{};                        // With the grants on the way.
+    TimePoint due_time = kNever;             // Of the next release, if it is the last that a window lacks.
 
     TimePoint busy_time = TimePoint::min();     // When it last had requests.
     TimePoint refusal_time = TimePoint::min();  // When a request last left a queue without a grant.

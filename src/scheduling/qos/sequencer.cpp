@@ -12,6 +12,9 @@ namespace {
 
 constexpr int kMaxLateRequestCount = 3;
 
+// While all clients are heard, a tenant's flows are scanned at about this many per 100 ms.
+constexpr std::size_t kScannedFlowCount = 128;
+
 bool is_in_range(double value, double max = 1e24) { return value >= 0 && value <= max; }
 bool is_in_range(Duration value, double max = 1e15) { return is_in_range(to_double(value), max); }
 bool is_in_range(Rate value) { return is_in_range(Duration(value.nanoseconds_per_second)); }
@@ -213,7 +216,11 @@ void Sequencer::accept_flow(Session& session, const FlowReport& report, TimePoin
     if (tenant.classes) tenant.classes->set_rates(report.policy->classes);
   }
   flow.report_time = now;
-  if (is_new) update_tenant(tenant, now);
+  if (is_new) {
+    ++tenant.active_flow_count;
+    tenant.may_raise_shares = false;
+    update_tenant(tenant, now);
+  }
   if (is_new_tenant) {
     tenant.limit_tokens = to_double(tenant.rates.burst);
     queue_.update_account(tenant, now);
@@ -394,6 +401,12 @@ void Sequencer::schedule_tenant(Tenant& tenant) {
 }
 
 void Sequencer::update_tenant(Tenant& tenant, TimePoint now) const {
+  if (now < tenant.scan_time && owns_all_shares_ && tenant.share == 1) {
+    tenant.may_raise_shares = tenant.may_raise_shares && heard_count_ >= cluster_.client_count;
+    return;
+  }
+  tenant.scan_time =
+      now + (get_latency_allowance(Duration{}) * static_cast<int>(tenant.flows.size() / kScannedFlowCount));
   double heard_share = 0;
   double largest_share = 0;
   tenant.active_flow_count = 0;
