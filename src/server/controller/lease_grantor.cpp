@@ -3,12 +3,10 @@
 #include <algorithm>
 #include <utility>
 
-#include "control/placement/group_quorum.h"
-
 namespace tierq {
 namespace {
 
-// A round visits every slot.
+// A round visits every node.
 constexpr Duration kMinRoundInterval = 150ms;
 
 constexpr Duration kMaxHeartbeatAge = 1s;
@@ -26,13 +24,25 @@ LeaseGrantor::Lease LeaseGrantor::record_heartbeat(const control::Heartbeat& hea
   return entry.lease;
 }
 
+std::size_t LeaseGrantor::count_heard_slots(TimePoint now) {
+  if (std::exchange(counted_epoch_, map_.epoch) != map_.epoch) {
+    slot_counts_.assign(map_.nodes.size(), 0);
+    for (const Group& group : map_.groups) {
+      for (const DiskId disk : group.disks) ++slot_counts_[disk.node];
+    }
+  }
+  std::size_t count = 0;
+  for (std::size_t node = 0; node < slot_counts_.size(); ++node)
+    count += entries_[node].arrival_time >= now - kMaxHeartbeatAge ? slot_counts_[node] : 0;
+  return count;
+}
+
 // With a minority, this may be a second leader on a copy of etcd, whose nodes the first one can declare lost.
 void LeaseGrantor::begin_write(TimePoint now) {
   if (now < next_round_time_) return;
   next_round_time_ = now + kMinRoundInterval;
   entries_.resize(map_.nodes.size());
-  const auto is_heard = [&](NodeId node) { return entries_[node].arrival_time >= now - kMaxHeartbeatAge; };
-  if (!map_.groups.empty() && 2 * count_slots(map_, is_heard) <= map_.groups.size() * kGroupSize) {
+  if (!map_.groups.empty() && 2 * count_heard_slots(now) <= map_.groups.size() * kGroupSize) {
     for (const auto& responder : std::exchange(queued_renewals_, {}))
       responder.send_error(absl::UnavailableError("the leader hears no majority of the slots"));
     return;

@@ -45,7 +45,11 @@ class LeaseGrantor {
     Lease lease;
   };
 
+  std::size_t count_heard_slots(TimePoint now);
+
   const ClusterMap& map_;
+  std::vector<std::size_t> slot_counts_;  // By node, in `counted_epoch_`.
+  std::optional<Epoch> counted_epoch_;
   std::vector<Entry> entries_;  // By node.
   std::vector<rpc::Responder<control::RenewLease>> queued_renewals_;
   std::vector<rpc::Responder<control::RenewLease>> pending_renewals_;  // Of the write in progress.

@@ -314,7 +314,10 @@ ClusterStatus HealthMonitor::make_status() const {
   describe_groups(status, complete_slots);
   const bool is_whole = status.groups_by_missing_count[0] == status.group_count && status.unchecked_slot_count == 0;
   status.is_settled = status.is_serving && is_whole && status.moving_slot_count == 0 && maps_.get_plan_time() == kNever;
-  if (status.is_degraded) status.shedding.assign(kSheddingOrder.begin(), kSheddingOrder.begin() + shed_count_);
+  // A new leader's last sample may precede the nodes' first reports.
+  const std::size_t shed_count =
+      std::max(shed_count_, count_shed_classes(qos::plan_shedding(state_.get_tier_reservations(), status.capacity)));
+  if (status.is_degraded) status.shedding.assign(kSheddingOrder.begin(), kSheddingOrder.begin() + shed_count);
   describe_progress(status);
   std::vector<double> node_capacities(map_.nodes.size());
   for (std::size_t id = 0; id < map_.nodes.size(); ++id)

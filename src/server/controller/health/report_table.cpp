@@ -80,7 +80,7 @@ const NodeReport* ReportTable::find_membership_report(GroupId group, std::size_t
   return report != nullptr && report->map_epoch >= map_.groups[group].join_epochs[slot] ? report : nullptr;
 }
 
-std::vector<SlotSet> ReportTable::list_complete_slots() const {
+std::vector<SlotSet> ReportTable::list_slots(bool needs_shards) const {
   // By node and disk: the epoch after that of its current report, or 0.
   std::vector<std::vector<Epoch>> end_epochs(map_.nodes.size());
   std::vector<bool> is_listed(map_.groups.size());
@@ -105,7 +105,7 @@ std::vector<SlotSet> ReportTable::list_complete_slots() const {
     for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
       const auto [node, index] = group.disks[slot];
       const bool is_reported = index < end_epochs[node].size() && group.join_epochs[slot] < end_epochs[node][index];
-      slots[id][slot] = is_reported && (!is_listed[id] || is_complete(id, slot));
+      slots[id][slot] = is_reported && (!is_listed[id] || (needs_shards ? is_complete(id, slot) : is_synced(id, slot)));
     }
   }
   return slots;

@@ -39,7 +39,10 @@ class ReportTable final : public MemberReports {
   [[nodiscard]] bool lacks_only_lost_shards(GroupId group, std::size_t slot) const override;
 
   // By group, the slots whose disks are up and that are `is_complete`. It is much faster than asking for each.
-  [[nodiscard]] std::vector<SlotSet> list_complete_slots() const;
+  [[nodiscard]] std::vector<SlotSet> list_complete_slots() const { return list_slots(/*needs_shards=*/true); }
+
+  // The same for `is_synced`.
+  [[nodiscard]] std::vector<SlotSet> list_synced_slots() const { return list_slots(/*needs_shards=*/false); }
 
   // True if the holder of `slot` has found a shard missing that no migration source has had.
   [[nodiscard]] bool lacks_new_shards(GroupId group, std::size_t slot) const;
@@ -70,6 +73,8 @@ class ReportTable final : public MemberReports {
   [[nodiscard]] const NodeReport* find_membership_report(GroupId group, std::size_t slot) const;
 
  private:
+  [[nodiscard]] std::vector<SlotSet> list_slots(bool needs_shards) const;
+
   struct Entry {
     std::uint64_t process_id = 0;
     std::uint64_t sequence = 0;

@@ -105,8 +105,9 @@ std::size_t ShortageDetector::count_unserved_tiers(const UsageTable& usage, doub
 void ShortageDetector::take_sample(const UsageTable& usage, double capacity, TimePoint now) {
   const bool were_nodes_late = std::exchange(were_nodes_late_, are_nodes_late());
   const bool lacks_cpu = (were_nodes_late && were_nodes_late_) || now < cpu_.cause_expiry;
-  const bool lacks_disks =
-      qos::lacks_filled_disks(state_.get_tier_reservations(), capacity, compute_filled_fraction(state_.get_map()));
+  const ClusterMap& map = state_.get_map();
+  if (std::exchange(filled_epoch_, map.epoch) != map.epoch) filled_fraction_ = compute_filled_fraction(map);
+  const bool lacks_disks = qos::lacks_filled_disks(state_.get_tier_reservations(), capacity, filled_fraction_);
   const std::size_t earlier_count = std::exchange(unfilled_tier_count_, 0);
   if (!lacks_cpu && !lacks_disks && now >= network_.cause_expiry) {
     surpluses_.clear();
@@ -118,7 +119,6 @@ void ShortageDetector::take_sample(const UsageTable& usage, double capacity, Tim
     return;
   }
   // Disks stay empty for hours, in which a tenant's start or an outage must not count as their effect.
-  const ClusterMap& map = state_.get_map();
   if (count_groups_with_quorum(map, kGroupSize - kAvoidableNodeCount, [&](NodeId node) { return map.nodes[node].up; }) <
       map.groups.size())
     outage_expiry_ = now + usage.get_window();

@@ -38,6 +38,8 @@ class ShortageDetector {
 
   const ControlState& state_;
   const ReportTable& reports_;
+  double filled_fraction_ = 1;  // In `filled_epoch_`.
+  Epoch filled_epoch_ = 0;
   Shortage cpu_{kCpuTime};
   Shortage filled_disks_{kFilledDisks};
   Shortage network_{kNetwork};

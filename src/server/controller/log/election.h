@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "net/rpc/client.h"
 #include "server/controller/log/control_state.h"
 
@@ -20,7 +22,7 @@ class Election {
   [[nodiscard]] bool has_caught_up() const { return has_caught_up_; }
 
  private:
-  Task<bool> probe_leader();
+  Task<> run_probes();
 
   rpc::Client& client_;
   Runtime& runtime_;
@@ -28,6 +30,10 @@ class Election {
   const ControlState& state_;
   bool has_caught_up_ = false;
   bool was_answered_ = false;
+
+  // For how long the leader has not called itself so, less the pauses of this process. Unset if it has denied that, or
+  // its connection has failed.
+  std::optional<Duration> probe_silence_;
 };
 
 }  // namespace tierq

@@ -217,15 +217,21 @@ Status RollbackDetector::check_adoptable(NodeId node) const {
 Epoch RollbackDetector::find_served_epoch() const {
   const ClusterMap& map = maps_->get_map();
   const ReportTable& reports = maps_->get_reports();
+  std::vector<Epoch> stored_epochs(map.nodes.size());
+  for (std::size_t node = 0; node < stored_epochs.size(); ++node) {
+    if (const NodeReport* report = reports.find_report(static_cast<NodeId>(node)))
+      stored_epochs[node] = std::max(report->stored_map_epoch.value_or(0), map.creation_epoch);
+  }
+  const std::vector<SlotSet> synced_slots = reports.list_synced_slots();
   Epoch served_epoch = map.groups.empty() ? 0 : map.epoch;
   for (GroupId id = 0; id < map.groups.size() && served_epoch != 0; ++id) {
     std::array<Epoch, kGroupSize> epochs{};
+    std::size_t current_count = 0;
     for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
-      const DiskId disk = map.groups[id].disks[slot];
-      const NodeReport* report = reports.find_report(disk.node);
-      if (report != nullptr && map.is_disk_up(disk) && reports.is_synced(id, slot))
-        epochs[slot] = std::max(report->stored_map_epoch.value_or(0), map.creation_epoch);
+      if (synced_slots[id][slot]) epochs[slot] = stored_epochs[map.groups[id].disks[slot].node];
+      current_count += epochs[slot] >= served_epoch ? 1 : 0;
     }
+    if (current_count >= kGroupMajority) continue;
     std::ranges::sort(epochs);
     served_epoch = std::min(served_epoch, epochs[kGroupSize - kGroupMajority]);
   }

@@ -171,6 +171,25 @@ TEST_F(FailoverTest, SlowConsensusStoreCausesNoFailover) {
   EXPECT_TRUE(get_status().is_settled);
 }
 
+TEST_F(FailoverTest, LeaderWhoseWritesAndRepliesAreSlowKeepsItsRole) {
+  start_cluster(12);
+  const std::size_t leader = wait_for_leader();
+  consensus_.set_latency(250ms);
+  controllers_[leader].process->set_link_fault({.round_trip = 300ms});
+  EXPECT_FALSE(wait_until([&] { return find_leader() != leader; }, 10s));
+}
+
+TEST_F(FailoverTest, ReplacesAPausedLeaderWithin750Milliseconds) {
+  start_cluster(12);
+  for (int round = 0; round < 10; ++round) {
+    simulator_.run_for(3s + round * 20ms);
+    SimProcess& process = *controllers_[wait_for_leader()].process;
+    process.pause();
+    EXPECT_TRUE(wait_until([&] { return find_leader().has_value(); }, 750ms));
+    process.resume();
+  }
+}
+
 TEST_F(FailoverTest, GatewayStartsWhileTheConsensusStoreIsDown) {
   start_cluster(12);
   ASSERT_TRUE(simulator_.run_task(admin_.add_tenant("web", {})).ok());
