@@ -30,6 +30,10 @@ constexpr Duration kRepairOverdueSlack = 2s;
 // the expected duration of the reads, up to this bound.
 constexpr Duration kMaxBackgroundSilence = 2s;
 
+// Without retry budget, a read that has no replacement for its silent nodes waits this long for the next reply. A frame
+// may have been lost, or the shards may have moved.
+constexpr Duration kMaxUnbudgetedWait = 2s;
+
 // A read at a late node is repeated without the retry budget after this many suspect timeouts. Unlike a lookup, it
 // costs disk time, which a merely distant node does not justify.
 constexpr int kLateReadFactor = 10;
@@ -125,7 +129,7 @@ class ReadRound {
                               std::ranges::any_of(reads_, [this](const Read& read) { return may_finish(read); });
       const ShardMask reachable = find_reachable_shards();
       if (reachable.count() < required_count && !contains_all(reachable, sufficient_) && !must_drain &&
-          !may_await_slow_link())
+          !may_await_slow_link() && !must_await_silent_nodes(required_count))
         co_return make_shortage_status(required_count);
     }
     co_return absl::OkStatus();
@@ -269,6 +273,17 @@ class ReadRound {
     }
     return transfer_time >= get_health_check_interval(maps_) &&
            runtime_.now() - outcome_time_ < kMaxQueuedTransferCount * transfer_time;
+  }
+
+  // Another attempt costs three rounds, and discards the replies that are on their way. If the nodes are silent because
+  // their passes are long, such attempts would keep them so.
+  bool must_await_silent_nodes(std::size_t required_count) {
+    ShardMask expected = shards_.get_mask();
+    for (const Read& read : reads_) {
+      if (may_finish(read)) expected.set(read.holder.location.shard_index);
+    }
+    return (expected.count() >= required_count || contains_all(expected, sufficient_)) &&
+           runtime_.now() - outcome_time_ < kMaxUnbudgetedWait && !maps_.get_retry_budget().try_spend();
   }
 
   [[nodiscard]] ShardMask find_reachable_shards() const {

@@ -115,6 +115,32 @@ TEST(CpuShortage, GoodputReturnsAfterAPauseOfAllNodes) {
   expect_held(run_flood({.cpu = "node = 0.05"}, 20'000, event), {"answered", "overload", "degraded"});
 }
 
+// The backlog makes the nodes' passes longer than the suspect timeout, so the gateway takes them for silent.
+TEST(CpuShortage, GoodputReturnsAfterAShortStallOfBusyNodes) {
+  const history::RunRecord record = run_scenario(R"(duration = "8s"
+cpu = { node = 0.025 }
+data = { size_scale = 4096 }
+cluster = { nodes = 12, disks_per_node = 2, gateways = 1 }
+[[tenants]]
+name = "tenant"
+count = 10
+reservation = "16%"
+load = "16%"
+keys = 2000
+[[events]]
+at = "2s"
+action = "pause"
+count = "all"
+duration = "300ms")");
+  const auto count_successes = [&](Duration begin, Duration end) {
+    return std::ranges::count_if(record.clients.attempts, [&](const history::Attempt& attempt) {
+      return attempt.is_success() && attempt.completed >= begin && attempt.completed < end;
+    });
+  };
+  EXPECT_GT(count_successes(6s, 8s), 0.9 * count_successes(0s, 2s));
+  expect_held(record, {"answered", "saved"});
+}
+
 TEST(KnownIssueCpuShortage, WeightsDivideTheNodesTimeByPrice) {
   std::string text = R"(duration = "8s"
 cpu = { node = 0.04 }
