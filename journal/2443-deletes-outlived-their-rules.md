@@ -18,6 +18,8 @@ The pass creates that key before it checks the rules, because a conditional writ
 My first version also finished the aborts of uploads. `InterruptedAbortTest.ALifecycleAbortDiscardsNoLaterPart` failed: the change must succeed although that abort keeps failing, and the upload must then go on.
 An upload's key is small, so the change stops an abort instead, by removing its [mark](2005-an-unanswered-abort-discarded-a-later-part.md).
 
+I suspected that the new key would stop expiry in a group whose members are too full for new records, and kept the key for as long as the rules. The test passed without that change, so I dropped it (`FullGroupTest.ChangedRulesExpire*`).
+
 ## Cost
 Each batch takes one small conditional write, which the tenant pays for, and saves 15 lookups of the rules. The next batch waits for its slowest delete.
 A change of the rules takes one more lookup, and during a pass the remaining deletes. If one of those fails, the request gets 503, although the new rules are stored.
@@ -26,4 +28,5 @@ A change of the rules takes one more lookup, and during a pass the remaining del
 A gateway of 0.7.0 neither stores nor finishes a batch. If both a pass and a change are interrupted, the next change or pass finishes that batch. The steps have no model in `spec/`.
 
 ## Tests
+On real processes, I paused a gateway during a pass eight times, and deleted the rules through another. Before the fix, 16 further objects went in four of the rounds, and after it none.
 `LifecycleRaceTest.NothingExpiresAfterTheResponseToAChangeOfTheRules` pauses the pass in each step. `LifecycleTest.APassStopsWhenItsRulesAreDeleted` allowed 16 further deletes, and now allows none.

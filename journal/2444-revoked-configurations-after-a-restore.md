@@ -23,4 +23,4 @@ Setting the epoch at a later finalization was the other option, but a rule delet
 **Cost.** An operator who loses a group during an upgrade must finish that upgrade first, and cannot return to 0.7.0.
 
 ## Tests
-`RecoveredBucketTest.*` and `UnfinalizedAbandonedBucketTest.*`.
+`RecoveredBucketTest.*` and `UnfinalizedAbandonedBucketTest.*`. On real processes, a deleted rule was enabled after such a restore before the fix, and disabled after it.

@@ -1,5 +1,6 @@
 // Multipart uploads on a simulated cluster whose nodes are out of space. All delays have their default values.
 #include "runtime/storage_keys.h"
+#include "server/s3/bucket/configuration.h"
 #include "server/s3/cluster_service_fixture.h"
 #include "server/s3/s3_limits.h"
 #include "storage/store/key_location.h"
@@ -66,23 +67,49 @@ TEST_F(FullClusterTest, AbortingAnUploadThatCouldNotBeCompletedFreesItsSpace) {
 class FullGroupTest : public FullClusterTest {
  protected:
   FullGroupTest() { node_count_ = 12; }
+
+  void fill_three_members(std::string_view key) {
+    Simulator& simulator = cluster_->get_simulator();
+    const ClusterMap map = simulator.run_task(cluster_->get_admin().fetch_map()).value();
+    cluster_->get_consensus().set_out_of_space(true);  // No slot moves.
+    const KeyLocation location(make_tenant_key(tenant_.id, key), map.groups.size());
+    for (std::uint32_t index = 0; index < 3; ++index) {
+      SimDisk& disk = cluster_->get_node_disk(location.get_member(map, index).node);
+      disk.set_config({.capacity_bytes = disk.get_used_bytes() + (config_.node.min_free_bytes / 4)});
+    }
+    simulator.run_for(3s);
+  }
 };
 
 // Other nodes take the shards of a dirty flag, but its record, which is in the object's group, has no commit quorum.
 TEST_F(FullGroupTest, DeletingAMultipartObjectNeedsNoSpaceForANewRecord) {
   ASSERT_EQ(complete_upload(upload_parts()).get_outcome(), "200");
+  fill_three_members("obucket/key");
   Simulator& simulator = cluster_->get_simulator();
-  const ClusterMap map = simulator.run_task(cluster_->get_admin().fetch_map()).value();
-  cluster_->get_consensus().set_out_of_space(true);  // No slot moves.
-  const KeyLocation location(make_tenant_key(tenant_.id, "obucket/key"), map.groups.size());
-  for (std::uint32_t index = 0; index < 3; ++index) {
-    SimDisk& disk = cluster_->get_node_disk(location.get_member(map, index).node);
-    disk.set_config({.capacity_bytes = disk.get_used_bytes() + (config_.node.min_free_bytes / 4)});
-  }
-  simulator.run_for(3s);
   const TimePoint start_time = simulator.now();
   EXPECT_EQ(run_call({"DELETE", "/bucket/key"}).get_outcome(), "204");
   EXPECT_LT(to_seconds(simulator.now() - start_time), 0.1);
+}
+
+TEST_F(FullGroupTest, ChangedRulesExpireObjectsWithoutSpaceForANewRecord) {
+  const auto put_rule = [this](const char* state) {
+    const Bytes rules = fmt::format(
+        "<LifecycleConfiguration><Rule><Status>{}</Status><Filter/><Expiration><Date>2000-01-01T00:00:00Z</Date>"
+        "</Expiration></Rule></LifecycleConfiguration>",
+        state);
+    EXPECT_EQ(run_call({"PUT", "/bucket?lifecycle=", rules}).get_outcome(), "200");
+    cluster_->get_simulator().run_for(5s);
+  };
+  run_call({"PUT", "/bucket/key", "data"});
+  put_rule("Disabled");
+  const RequestContext context{.tenant = tenant_.id, .deadline = cluster_->get_gateway_process(0).now() + 1s};
+  const Result<ListPage> page =
+      cluster_->get_simulator().run_task(cluster_->get_gateway(0).get_objects().list_objects(context, {"c", "d"}, 1));
+  ConfigurationId id = parse_configuration_key(page.value().objects.at(0).key).value();
+  id.kind = ConfigurationKind::kExpiryBatch;
+  fill_three_members(make_configuration_key(id));
+  put_rule("Enabled");
+  EXPECT_EQ(run_call({"GET", "/bucket/key"}).get_outcome(), "NoSuchKey");
 }
 
 class LargeMinFreeSpaceTest : public FullClusterTest {
