@@ -145,6 +145,7 @@ struct WriteClaims {
     std::vector<LimitClaim> total_claims;      // The sums of all bounds behind `totals`. Empty from version 0.6.0.
     std::optional<Duration> history_duration;  // As `RateLimitArbiter::get_history_duration`.
     bool lacks_lease = false;                  // Of the membership. See `get_read_reply_count`.
+    std::vector<TenantId> contended_tenants;  // With `list_contended`: the sender's that have another claim too.
   };
 
   ClaimHeader header;
@@ -161,6 +162,8 @@ struct WriteClaims {
   // The sender's estimate of the member's clock at the end of the round. A request that arrives later has no effect,
   // because it would renew the lease of a gateway that may have died since.
   std::optional<Duration> member_deadline;
+
+  bool list_contended = false;
 };
 
 // One tenant's tokens in one session of a gateway with a broker. The totals count from the start of the session, so a
@@ -198,7 +201,7 @@ struct ExchangeTokens {
   };
 
   GroupId group = 0;
-  std::uint64_t session = 0;         // Drawn at random.
+  std::uint64_t session = 0;         // Drawn at random. With 0, the empty reply only shows that the node answers.
   std::uint64_t incarnation = 0;     // From the session's first reply, or 0 before it.
   std::uint64_t sequence = 0;        // A later request has all that an unanswered one had.
   std::uint64_t policy_version = 0;  // Of the sender's tenant table.

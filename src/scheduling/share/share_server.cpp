@@ -79,8 +79,8 @@ void ShareServer::exchange_tokens(const share::ExchangeTokens& request,
                                   const rpc::Responder<share::ExchangeTokens>& responder) {
   Status status = check_request_age();
   if (status.ok()) status = find_arbiter(request.group).status();
-  if (!status.ok()) {
-    responder.send_error(status);
+  if (!status.ok() || request.session == 0) {
+    status.ok() ? responder.send_reply({}) : responder.send_error(status);
     return;
   }
   brokers_.try_emplace(request.group, request.group, maps_, tenants_).first->second.exchange_tokens(request, responder);

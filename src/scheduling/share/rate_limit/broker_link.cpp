@@ -38,8 +38,20 @@ BrokerLink::BrokerLink(GroupId group, std::size_t slot, MapClient& maps, const s
       timer_(runtime_.get_timers(), [this] { send_exchange(); }) {}
 
 bool BrokerLink::check_usable(TimePoint now) {
-  return now >= usable_time_ &&
+  const bool is_usable = now >= usable_time_ &&
          get_peer().check_responsive(std::max(kMinSilenceTimeout, 4 * io_time_) + (4 * round_trip_time_));
+  unusable_time_ = is_usable ? kNever : std::min(unusable_time_, now);
+  return is_usable;
+}
+
+bool BrokerLink::check_answered_since(TimePoint time, TimePoint now) {
+  if (answered_time_ >= time) return true;
+  Call& probe = calls_[kCallCount];
+  // The wait for its reply doubles with each attempt.
+  if (probe.send_time >= time && now - probe.send_time < std::clamp(probe.send_time - time, kMinSilenceTimeout, kLeaseDuration)) return false;
+  probe.send_time = now;
+  probe.scope.emplace(maps_.get_client(), *this).start_call(kCallCount, get_peer(), {.group = group_});
+  return false;
 }
 
 BrokerLink::Flow& BrokerLink::activate_flow(TenantId tenant, TimePoint now) {
@@ -205,7 +217,7 @@ bool BrokerLink::is_slower_than_group() const {
 // request, like each after a failure, waits twice as long as the last.
 void BrokerLink::update_timer() {
   const auto unanswered_count =
-      static_cast<int>(std::min<std::uint64_t>(sequence_ - answered_sequence_, calls_.size()));
+      static_cast<int>(std::min<std::uint64_t>(sequence_ - answered_sequence_, kCallCount));
   const int backoff_count = unanswered_count + failure_count_;
   const Duration interval = get_urgent_interval(maps_.get_map());
   const Duration delay =
@@ -243,7 +255,7 @@ void BrokerLink::send_exchange() {
     return;
   }
   send_time_ = now;
-  const auto index = static_cast<std::uint32_t>(++sequence_ % calls_.size());
+  const auto index = static_cast<std::uint32_t>(++sequence_ % kCallCount);
   Call& call = calls_[index];
   call.sequence = sequence_;
   call.send_time = now;
@@ -256,6 +268,8 @@ void BrokerLink::send_exchange() {
 void BrokerLink::accept_outcome(std::uint32_t index, Result<ExchangeTokens::Reply>&& reply) {
   const TimePoint now = runtime_.now();
   const Call& call = calls_[index];
+  if (reply.ok()) answered_time_ = std::max(answered_time_, call.send_time);
+  if (index == kCallCount) return;
   check_lease(now);
   answered_sequence_ = std::max(answered_sequence_, call.sequence);
   const bool is_lost =

@@ -41,6 +41,12 @@ class BrokerLink {
   // Whether the broker answers and can change its claims. Pings it as needed.
   bool check_usable(TimePoint now);
 
+  // Since when `check_usable` has returned false, or `kNever`.
+  [[nodiscard]] TimePoint get_unusable_time() const { return unusable_time_; }
+
+  // Whether the broker has answered a request that was sent at `time` or later. If not, sends one as needed.
+  bool check_answered_since(TimePoint time, TimePoint now);
+
   // Starts a new session if the lease has expired. Call before `try_spend` and `record_sent`.
   void check_lease(TimePoint now) {
     if (now >= session_expiry_) [[unlikely]] {
@@ -70,6 +76,8 @@ class BrokerLink {
  private:
   friend class rpc::CallScope<ExchangeTokens, BrokerLink>;
 
+  static constexpr std::uint32_t kCallCount = 8;
+
   struct Flow {
     TokenFlow report;
     Cost granted_total{};
@@ -93,7 +101,7 @@ class BrokerLink {
   struct Call {
     std::optional<rpc::CallScope<ExchangeTokens, BrokerLink>> scope;
     std::uint64_t sequence = 0;
-    TimePoint send_time;
+    TimePoint send_time = TimePoint::min();
     std::vector<TenantId> tenants;
   };
 
@@ -132,7 +140,9 @@ class BrokerLink {
   std::uint64_t first_sequence_ = 1;  // Of the session.
   std::uint64_t answered_sequence_ = 0;
   std::uint64_t acknowledged_sequence_ = 0;
-  std::array<Call, 8> calls_;  // By sequence.
+  std::array<Call, kCallCount + 1> calls_;  // By sequence, and then that of `check_answered_since`.
+  TimePoint answered_time_ = TimePoint::min();  // The latest send time of a call that has succeeded.
+  TimePoint unusable_time_ = kNever;
   TimePoint send_time_ = TimePoint::min();
   TimePoint due_time_ = kNever;
   TimePoint usable_time_ = TimePoint::min();  // The gateway prefers other brokers before this.

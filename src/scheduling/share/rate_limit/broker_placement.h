@@ -46,7 +46,7 @@ inline std::size_t select_broker_slot(TenantId tenant, BrokerPlacement placement
     return ((mix_bits(gateway) % kGroupSize) + (placement.rotates ? turn : 0)) % kGroupSize;
   }
   // One node can answer this many gateways. The counts divide each other, so a step moves few tenants.
-  constexpr std::uint32_t kGatewayCountPerNode = 160;
+  constexpr std::uint32_t kGatewayCountPerNode = 64;
   std::uint32_t node_count = 1;
   while (node_count < kGroupSize && gateway_count > node_count * kGatewayCountPerNode) node_count *= 3;
   // The first `kMajority` members answer the writes of claims, and the last one runs the sequencer.

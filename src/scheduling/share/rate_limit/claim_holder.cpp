@@ -13,6 +13,9 @@ namespace {
 
 constexpr Duration kScanInterval = 50ms;
 
+// From the tenant's last request.
+constexpr Duration kStandingClaimLifetime = qos::kPromiseWindow;
+
 constexpr Duration kMinReplyMargin = 4ms;
 constexpr Duration kMaxReplyMargin = 250ms;
 
@@ -123,6 +126,7 @@ ClaimHolder::Entry* ClaimHolder::find_limited_entry(TenantId tenant) {
 void ClaimHolder::prepare_charge(Entry& entry, TimePoint now) {
   entry.session->check_lease(now);
   if (now >= entry.limit_share_update_time) update_limit_share(entry, now);
+  entry.charge_time = now;
   if (std::exchange(entry.is_active, true)) return;
   set_headroom(entry, now);
   active_.push_back({entry.tenant, now});
@@ -172,6 +176,24 @@ void ClaimHolder::set_headroom(Entry& entry, TimePoint now) const {
   if (usage == 0 || std::ranges::min(target) < entry.to_limit_share(profile_.get_unit_cost())) target = {};
   entry.account->set_headroom(
       target, std::max(from_seconds(to_seconds(qos::kProfileStep) * (whole - committed) / committed), kRetryDelay));
+  if (is_broker_) set_standing_claim(entry, now);
+}
+
+// It leaves a successor half of the shortest interval, or the reservation for the time of a failover if that is more.
+void ClaimHolder::set_standing_claim(Entry& entry, TimePoint now) const {
+  qos::LimitShareProfile bounds{};
+  if (entry.brokers.broker_count == 1 && now < entry.charge_time + kStandingClaimLifetime) {
+    const qos::LimitShareProfile& capacities = entry.account->get_capacities();
+    const auto reserved = static_cast<double>(entry.to_limit_share(entry.reserved_price));
+    for (std::size_t step = 0; step < qos::kProfileSize; ++step) {
+      // The successor's gateways also hold tokens in advance.
+      const Duration failover_time = std::min(qos::get_step_duration(step), kFailoverTime + qos::kProfileStep) + qos::kProfileStep;
+      const auto reserve = static_cast<LimitShare>(reserved * to_seconds(failover_time) / to_seconds(qos::kPromiseWindow));
+      bounds[step] = std::clamp<LimitShare>(capacities[step] - std::max(reserve, capacities.back() / 2), 0,
+                                            step == 0 ? qos::kWholeLimitShare : bounds[step - 1]);
+    }
+  }
+  entry.account->set_standing_claim(bounds);
 }
 
 void ClaimHolder::scan_tenants() {

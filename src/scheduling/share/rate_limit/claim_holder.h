@@ -28,6 +28,7 @@ class ClaimHolder {
     Duration reply_margin{};  // A completion stays in the window for this much longer.
     Cost reserved_price{};    // What the reservation may complete in one window.
     BrokerPlacement brokers;
+    TimePoint charge_time;  // Of the latest attempt.
     bool is_active = false;  // In `active_`.
 
     // The owner sets these.
@@ -68,6 +69,7 @@ class ClaimHolder {
   void accept_raise(const RateLimitSession& session, const LimitRaise& raise);
   void prepare_charge(Entry& entry, TimePoint now);
   void set_headroom(Entry& entry, TimePoint now) const;
+  void set_standing_claim(Entry& entry, TimePoint now) const;
   void scan_tenants();
 
   MapClient& maps_;

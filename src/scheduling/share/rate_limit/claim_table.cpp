@@ -100,6 +100,11 @@ WriteClaims::Reply ClaimTable::read_claims(const WriteClaims& request, TimePoint
     reply.totals.push_back({.limit_share = others.bounds[0], .digest = others.digest});
     reply.total_claims.push_back(LimitClaim::from_profile(others.bounds));
   }
+  if (request.list_contended) {
+    for (const auto& [tenant, claim] : own->second.claims) {
+      if (totals_.at(tenant).bounds[0] > claim.claim.limit_share) reply.contended_tenants.push_back(tenant);
+    }
+  }
   if (!request.list_peers) return reply;
   for (const auto& [gateway, entry] : gateways_) {
     // A reader may keep an older claim of an omitted gateway from another member, which only overestimates the sum.

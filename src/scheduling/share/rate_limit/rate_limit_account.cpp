@@ -77,6 +77,18 @@ LimitShare RateLimitAccount::get_required(TimePoint now) const {
   return required;
 }
 
+LimitShare RateLimitAccount::get_standing_bound(std::size_t step, TimePoint now) const {
+  return contention_time_ < now - kHoldDuration ? std::min(standing_claim_[step], capacities_[step]) : 0;
+}
+
+bool RateLimitAccount::lacks_standing_claim(TimePoint now) const {
+  for (std::size_t step = 0; step < qos::kProfileSize && now >= prefetch_retry_time_; ++step) {
+    const LimitShare bound = get_standing_bound(step, now);
+    if (bucket_.get_bounds()[step] < bound - (bound / kToleranceDivisor)) return true;
+  }
+  return false;
+}
+
 bool RateLimitAccount::is_request_waiting(TimePoint now) {
   return now >= retry_time_ && get_refused(now) > 0 && !bucket_.is_available(refused_, now);
 }
@@ -92,16 +104,16 @@ std::optional<Duration> RateLimitAccount::plan_change(TimePoint now) {
     // Only `force_charge` takes the usage past the announced claim.
     if (announced_[step] < std::min(usage[step], qos::kWholeLimitShare)) return Duration::zero();
     const LimitShare tolerance = step == 0 ? 0 : announced_[0] / kToleranceDivisor;
-    has_excess = has_excess || announced_[step] > usage[step] + (2 * headroom_[step]) + required + tolerance;
+    has_excess = has_excess || announced_[step] > std::max(usage[step] + (2 * headroom_[step]) + required, get_standing_bound(step, now)) + tolerance;
   }
-  return has_excess || needs_headroom(now) ? std::optional(change_delay_) : std::nullopt;
+  return has_excess || needs_headroom(now) || lacks_standing_claim(now) ? std::optional(change_delay_) : std::nullopt;
 }
 
 std::optional<LimitClaim> RateLimitAccount::announce_claim(TimePoint now) {
   if (!plan_change(now)) return std::nullopt;
   const qos::LimitShareProfile usage = bucket_.compute_profile(now);
   const LimitShare required = get_required(now);
-  const bool may_increase = is_request_waiting(now) || needs_headroom(now);
+  const bool may_increase = is_request_waiting(now) || needs_headroom(now) || lacks_standing_claim(now);
   qos::LimitShareProfile bounds = bucket_.get_bounds();
   for (std::size_t step = 0; step < qos::kProfileSize; ++step) {
     LimitShare ceiling = bounds[step];
@@ -114,7 +126,7 @@ std::optional<LimitClaim> RateLimitAccount::announce_claim(TimePoint now) {
     // No interval needs more than a longer one.
     ceiling = std::min({ceiling, get_capacity(step, now), step == 0 ? qos::kWholeLimitShare : announced_[step - 1]});
     announced_[step] =
-        std::min({usage[step] + headroom_[step] + required, std::max(ceiling, usage[step]), qos::kWholeLimitShare});
+        std::min({std::max(usage[step] + headroom_[step] + required, get_standing_bound(step, now)), std::max(ceiling, usage[step]), qos::kWholeLimitShare});
     bounds[step] = std::min(bounds[step], announced_[step]);
   }
   bucket_.set_bounds(bounds);
@@ -126,6 +138,7 @@ void RateLimitAccount::confirm_claim(const std::optional<qos::LimitShareProfile>
   bool is_at_capacity = false;
   if (peer_bounds) {
     peer_bounds_ = *peer_bounds;
+    if (peer_bounds_[0] > 0) record_contention(now);
     peer_bounds_expiry_ = now + kRoundTimeout;
     const qos::LimitShareProfile usage = bucket_.compute_profile(now);
     const LimitShare required = get_required(now);
@@ -136,7 +149,7 @@ void RateLimitAccount::confirm_claim(const std::optional<qos::LimitShareProfile>
       const LimitShare free = get_capacity(step, now) - peer_bounds_[step] - usage[step];
       if (free >= get_refused(now))
         bounds[step] =
-            std::clamp(usage[step] + ((free + std::min(required, free)) / 2), bounds[step], announced_[step]);
+            std::clamp(std::max(usage[step] + ((free + std::min(required, free)) / 2), std::min(get_standing_bound(step, now), usage[step] + free)), bounds[step], announced_[step]);
       do_all_steps_fit = do_all_steps_fit && bounds[step] <= usage[step] + free;
       is_at_capacity = is_at_capacity || announced_[step] >= capacities_[step];
     }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "scheduling/share/messages.h"
 
 namespace tierq::share {
@@ -25,6 +27,12 @@ class RateLimitAccount {
     min_headroom_ = std::ranges::min(target);
     change_delay_ = change_delay;
   }
+
+  // While no other holder has a claim, the claim stays at least `bounds`, so that a load within them needs no write.
+  void set_standing_claim(const qos::LimitShareProfile& bounds) { standing_claim_ = bounds; }
+
+  // Another holder has a claim. Returns whether that is news.
+  bool record_contention(TimePoint now) { return std::exchange(contention_time_, now) < now - kHoldDuration; }
 
   [[nodiscard]] Duration get_change_delay() const { return change_delay_; }
   [[nodiscard]] const qos::LimitBucket& get_bucket() const { return bucket_; }
@@ -71,11 +79,15 @@ class RateLimitAccount {
   [[nodiscard]] LimitShare get_refused(TimePoint now) const { return now < required_expiry_ ? refused_ : 0; }
   [[nodiscard]] LimitShare get_capacity(std::size_t step, TimePoint now) const;
   [[nodiscard]] LimitShare estimate_free_limit_share(std::size_t step, LimitShare usage, TimePoint now) const;
+  [[nodiscard]] LimitShare get_standing_bound(std::size_t step, TimePoint now) const;
+  [[nodiscard]] bool lacks_standing_claim(TimePoint now) const;
   bool is_request_waiting(TimePoint now);
 
   qos::LimitShareProfile capacities_{};
   bool has_full_history_ = true;
   qos::LimitShareProfile headroom_{};
+  qos::LimitShareProfile standing_claim_{};
+  TimePoint contention_time_ = TimePoint::min();  // When another holder was last seen to have a claim.
   LimitShare min_headroom_ = 0;
   LimitShare refused_ = 0;                // The amount of the last refused acquisition.
   LimitShare required_ = 0;               // The same, with the amounts expected to follow it.

@@ -37,6 +37,7 @@ RateLimitSession::RateLimitSession(GatewayId gateway, GroupId group, MapClient& 
       on_raise_(std::move(on_raise)),
       update_account_(std::move(update_account)),
       writer_(gateway, group, maps),
+      is_broker_(is_broker_id(gateway)),
       signal_(runtime_) {}
 
 void RateLimitSession::start_renewals() {
@@ -52,11 +53,11 @@ void RateLimitSession::remove_tenant(TenantId tenant) {
   writer_.remove_tenant(tenant);
 }
 
-void RateLimitSession::schedule_change(TenantId tenant) {
+void RateLimitSession::schedule_change(TenantId tenant, bool is_urgent) {
   Entry& entry = entries_[tenant];
   const TimePoint now = runtime_.now();
   if (entry.scheduled && due_time_ <= now) return;
-  const std::optional<Duration> delay = entry.account.plan_change(now);
+  const std::optional<Duration> delay = is_urgent ? Duration{} : entry.account.plan_change(now);
   if (!delay) return;
   if (!std::exchange(entry.scheduled, true)) scheduled_.push_back(tenant);
   if (now + *delay >= due_time_) return;
@@ -141,7 +142,8 @@ Task<std::vector<WriteClaims::Reply>> RateLimitSession::write_claims(std::vector
                       .list_peers = list_peers,
                       .policy_version = policy_version_,
                       .active_tenants = active_tenants,
-                      .list_raises = needs_raises_};
+                      .list_raises = needs_raises_,
+.list_contended = is_broker_ && send_time >= writer_.get_renewal_time()};
   std::vector<WriteClaims::Reply> replies = co_await writer_.write_claims(std::move(request));
   check_lease(runtime_.now());
   if (replies.empty()) co_return replies;
@@ -159,6 +161,7 @@ Task<std::vector<WriteClaims::Reply>> RateLimitSession::write_claims(std::vector
   if (send_time >= lease_start_time_ + kLeaseDuration) gateway_count_ = 0;
   for (const WriteClaims::Reply& reply : replies) gateway_count_ = std::max(gateway_count_, reply.gateway_count);
   if (on_renewal_) on_renewal_();
+  for (const WriteClaims::Reply& reply : replies) record_contention(reply.contended_tenants);
   // A member that knows fewer leases than another has not heard of every gateway.
   const auto complete = std::ranges::find_if(replies, [&](const WriteClaims::Reply& reply) {
     return reply.active_gateway_counts && reply.gateway_count == gateway_count_;
@@ -168,6 +171,13 @@ Task<std::vector<WriteClaims::Reply>> RateLimitSession::write_claims(std::vector
                                   complete->active_gateway_counts.value_or(std::vector<std::uint32_t>()));
   if (!synchronize_policies(replies, send_time)) replies.clear();
   co_return replies;
+}
+
+void RateLimitSession::record_contention(const std::vector<TenantId>& tenants) {
+  for (const TenantId tenant : tenants) {
+    const auto entry = entries_.find(tenant);
+    if (entry != entries_.end() && entry->second.account.record_contention(runtime_.now())) schedule_change(tenant, /*is_urgent=*/true);
+  }
 }
 
 // Returns whether claims may be confirmed. They are fractions of the limit share, so a gateway that has missed a lower

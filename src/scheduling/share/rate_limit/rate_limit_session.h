@@ -77,8 +77,8 @@ class RateLimitSession {
   // is current. A tenant may have got its first limit meanwhile.
   bool check_resume(TimePoint now);
 
-  // Includes the tenant in a write if its account needs a change.
-  void schedule_change(TenantId tenant);
+  // Includes the tenant in a write if its account needs a change. With `is_urgent`, that is the next possible write.
+  void schedule_change(TenantId tenant, bool is_urgent = false);
 
  private:
   struct Entry {
@@ -91,6 +91,7 @@ class RateLimitSession {
   Task<> run_writes();
   std::vector<TenantId> announce_claims();
   Task<std::vector<WriteClaims::Reply>> write_claims(std::vector<TenantId> tenants, bool list_peers);
+  void record_contention(const std::vector<TenantId>& tenants);
   bool synchronize_policies(const std::vector<WriteClaims::Reply>& replies, TimePoint send_time);
   Task<bool> commit_claims(std::vector<TenantId>& tenants);
   void confirm_claim(TenantId tenant, const std::optional<qos::LimitShareProfile>& peer_bounds);
@@ -120,6 +121,7 @@ class RateLimitSession {
   TimePoint claim_time_ = TimePoint::min();  // When the session last had a claim.
   TimePoint stale_time_;                     // When a member first reported `awaited_policy_version_`.
   std::uint64_t awaited_policy_version_ = 0;
+  bool is_broker_;
   bool needs_lease_ = true;
   bool is_started_ = false;
   bool needs_raises_ = true;

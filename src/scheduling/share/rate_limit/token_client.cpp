@@ -9,6 +9,9 @@ namespace {
 // The time constant of the moving average of the spending.
 constexpr double kRateSmoothingSeconds = 2;
 
+// The successors that are asked at once whether they answer.
+constexpr std::size_t kMaxProbeCount = 2;
+
 }  // namespace
 
 double TokenClient::Entry::get_spending_rate(TimePoint now) const {
@@ -40,16 +43,26 @@ void TokenClient::remove_tenant(TenantId tenant) {
   entries_.erase(tenant);
 }
 
+// A successor must have answered meanwhile. If the delay is this gateway's own, or the network's, then another claim
+// would only add to it.
 BrokerLink& TokenClient::select_link(TenantId tenant, Entry& entry, TimePoint now) {
   ClaimGroup& group = get_group(tenant);
   const std::size_t first_slot = select_broker_slot(tenant, entry.brokers, gateway_, gateway_count_, now);
-  for (std::size_t rank = 0; rank < kGroupSize; ++rank) {
+  const auto get_link = [&](std::size_t rank) -> BrokerLink& {
     const std::size_t slot = (first_slot + rank) % kGroupSize;
     std::unique_ptr<BrokerLink>& link = group.links[slot];
     if (!link) link = std::make_unique<BrokerLink>(group.id, slot, maps_, policy_version_, hooks_);
-    if (link->check_usable(now)) return *link;
+    return *link;
+  };
+  BrokerLink& first = get_link(0);
+  if (first.check_usable(now)) return first;
+  for (std::size_t rank = 1, probe_count = 0; rank < kGroupSize && probe_count < kMaxProbeCount; ++rank) {
+    BrokerLink& link = get_link(rank);
+    if (!link.check_usable(now)) continue;
+    if (link.check_answered_since(first.get_unusable_time(), now)) return link;
+    ++probe_count;
   }
-  return *group.links[first_slot];
+  return first;
 }
 
 void TokenClient::set_demand(TenantId tenant, TokenDemand demand) {
