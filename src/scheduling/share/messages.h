@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <vector>
@@ -37,14 +38,17 @@ inline constexpr Duration kRenewalInterval = 250ms;
 // The replies to one write must all arrive within this time.
 inline constexpr Duration kRoundTimeout = 400ms;
 
-// The same where brokers hold the claims. A member of version 0.7.0 forgets expired claims too early for it.
-inline constexpr Duration kBrokerRoundTimeout = 1s;
+// A broker asks for a longer lease while round trips are long, up to `get_max_lease`. Its rounds may take as long.
+inline constexpr Duration kMaxLeaseDuration = 8s;
 
 // An arbiter counts claims in full for this long after a write. The last term covers clock drift.
-inline constexpr Duration kHoldDuration = kLeaseDuration + 50ms;
+constexpr Duration get_hold_duration(Duration lease) { return lease + (lease / 25); }
+inline constexpr Duration kHoldDuration = get_hold_duration(kLeaseDuration);
 
-// After this, a claim affects no window, even for a read that started `kBrokerRoundTimeout` ago.
-inline constexpr Duration kClaimLifetime = kHoldDuration + kBrokerRoundTimeout + qos::kPromiseWindow;
+// After this, a claim affects no window. A read whose start it outlived ends earlier, because a round is shorter than
+// a window.
+inline constexpr Duration kClaimLifetime = kHoldDuration + kRoundTimeout + qos::kPromiseWindow;
+static_assert(kMaxLeaseDuration < qos::kPromiseWindow);
 
 // The shortest wait before a refused attempt is repeated.
 inline constexpr Duration kRetryDelay = 10ms;
@@ -56,14 +60,22 @@ inline Duration get_urgent_interval(const ClusterMap& map) {
   return std::clamp<Duration>(map.disk_profile.io_time / 2, 2ms, 10ms);
 }
 
+inline constexpr std::size_t kGroupCountPerClaimGroup = 8192;
+
 // Tenants are spread over a few placement groups, about one per 700 disks, so that a gateway's messages carry many
 // tenants each. They are among the initial groups, so a split changes none.
 inline std::vector<GroupId> select_claim_groups(const ClusterMap& map) {
-  std::vector<GroupId> groups(std::clamp<std::size_t>(map.get_initial_group_count() / 8192, 1, 16));
+  std::vector<GroupId> groups(std::clamp<std::size_t>(map.get_initial_group_count() / kGroupCountPerClaimGroup, 1, 16));
   for (std::size_t index = 0; index < groups.size(); ++index) {
     groups[index] = static_cast<GroupId>(index * (map.get_initial_group_count() / groups.size()));
   }
   return groups;
+}
+
+// Members that have lost their claims must wait for the longest lease, so a cluster with one claim group allows no
+// longer one: it restarts within seconds. The result never changes.
+inline Duration get_max_lease(const ClusterMap& map) {
+  return select_claim_groups(map).size() > 1 ? kMaxLeaseDuration : kLeaseDuration;
 }
 
 // The index of the group that has a tenant's sequencer and its claims.
@@ -145,7 +157,7 @@ struct WriteClaims {
     std::vector<LimitClaim> total_claims;      // The sums of all bounds behind `totals`. Empty from version 0.6.0.
     std::optional<Duration> history_duration;  // As `RateLimitArbiter::get_history_duration`.
     bool lacks_lease = false;                  // Of the membership. See `get_read_reply_count`.
-    std::vector<TenantId> contended_tenants;  // With `list_contended`: the sender's that have another claim too.
+    std::vector<TenantId> contended_tenants;   // With `list_contended`: the sender's that have another claim too.
   };
 
   ClaimHeader header;
@@ -164,7 +176,13 @@ struct WriteClaims {
   std::optional<Duration> member_deadline;
 
   bool list_contended = false;
+  Duration lease{};  // Only a broker may ask for more than `kLeaseDuration`.
 };
+
+// A lease that stays valid across its renewals if they take `round_trip_time`.
+inline Duration compute_lease(Duration round_trip_time, Duration max_lease) {
+  return std::clamp((2 * kRenewalInterval) + (3 * std::min(round_trip_time, max_lease)), kLeaseDuration, max_lease);
+}
 
 // One tenant's tokens in one session of a gateway with a broker. The totals count from the start of the session, so a
 // lost or repeated message changes nothing.
@@ -206,6 +224,7 @@ struct ExchangeTokens {
   std::uint64_t sequence = 0;        // A later request has all that an unanswered one had.
   std::uint64_t policy_version = 0;  // Of the sender's tenant table.
   Duration max_wait{};               // The broker holds the request while it has a queued demand and no new grant.
+  Duration round_trip_time{};        // The gateway's estimate. It sets the length of the lease.
   std::vector<TokenFlow> flows;      // Those with an unacknowledged change or an unmet demand.
 };
 

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <cstdint>
 #include <deque>
 #include <optional>
 
@@ -73,6 +74,44 @@ TEST(BrokerTest, ADelayAddsFewCalls) {
   EXPECT_LT(measure_period(cluster, 4s).calls_per_second, 1.25 * calls_per_second);
 }
 
+std::uint64_t count_node_calls(ShareCluster& cluster) {
+  std::uint64_t count = 0;
+  for (std::size_t node = 0; node < cluster.get_gateway_host(0); ++node)
+    count += cluster.get_maps(node).get_client().get_call_count();
+  return count;
+}
+
+// The renewals alone take about 40 calls per second.
+TEST(BrokerTest, ASteadyLoadRarelyChangesAClaim) {
+  ShareCluster cluster({.gateway_count = kGatewayCount}, make_tenants(/*has_limits=*/true));
+  cluster.run_for(3s);
+  const std::uint64_t earlier_count = count_node_calls(cluster);
+  cluster.run_for(3s);
+  EXPECT_LT(count_node_calls(cluster) - earlier_count, 3 * 200);
+}
+
+TEST(BrokerTest, AGatewayWhoseOwnLinkStallsStartsNoOtherBroker) {
+  ShareCluster cluster({.gateway_count = kGatewayCount}, make_tenants(/*has_limits=*/true));
+  cluster.run_for(2s);
+  SimProcess& gateway = cluster.get_process(cluster.get_gateway_host(0));
+  gateway.set_link_fault({.round_trip = 300ms});
+  cluster.run_for(1s);
+  gateway.set_link_fault({});
+  cluster.run_for(1s);
+  for (std::size_t node = 0; node < kGroupSize; ++node)
+    EXPECT_EQ(cluster.get_maps(node).get_client().get_call_count() > 0, node == share::kMajority) << "node " << node;
+}
+
+TEST(BrokerTest, ALargeClusterServesItsTenantsAtRoundTripsNearASecond) {
+  ShareCluster cluster(
+      {.node_count = kGroupSize, .gateway_count = kGatewayCount, .group_count = 2 * share::kGroupCountPerClaimGroup},
+      make_tenants(/*has_limits=*/true));
+  cluster.run_for(2s);
+  cluster.get_simulator().get_network().set_config({.latency = 400ms, .jitter = 100ms});
+  cluster.run_for(10s);
+  EXPECT_GT(measure_period(cluster, 4s).completed_fraction, 0.9);
+}
+
 TEST(BrokerTest, AGatewayRenewsOneLeaseWhateverTheGroupCount) {
   const auto count_calls = [](std::size_t group_count) {
     ShareCluster cluster({.node_count = kGroupSize, .gateway_count = kGatewayCount, .group_count = group_count}, {});
@@ -84,7 +123,7 @@ TEST(BrokerTest, AGatewayRenewsOneLeaseWhateverTheGroupCount) {
     cluster.run_for(3s);
     return measure_period(cluster, 2s).calls_per_second;
   };
-  EXPECT_LT(count_calls(3 * 8192), 1.25 * count_calls(1));
+  EXPECT_LT(count_calls(3 * share::kGroupCountPerClaimGroup), 1.25 * count_calls(1));
 }
 
 }  // namespace

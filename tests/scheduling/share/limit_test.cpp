@@ -255,7 +255,7 @@ std::uint64_t get_seed_count() {
 
 class LimitCampaignTest : public testing::TestWithParam<std::uint64_t> {};
 
-void run_campaign(std::uint64_t seed, std::size_t min_gateway_count) {
+void run_campaign(std::uint64_t seed, std::size_t min_gateway_count, bool has_long_leases = false) {
   Random random(seed);
   const std::size_t gateway_count = min_gateway_count + random.draw_below(7);
   std::deque<TestTenant> tenants;
@@ -266,10 +266,20 @@ void run_campaign(std::uint64_t seed, std::size_t min_gateway_count) {
   }
   // With brokers, a tenant without a reservation has one, and this one has all members.
   if (min_gateway_count > share::kMaxClaimingGatewayCount) tenants[1].policy.reservation = *tenants[1].policy.limit;
-  ShareCluster cluster({.gateway_count = gateway_count, .seed = seed}, tenants);
+  ShareClusterConfig config{.gateway_count = gateway_count, .seed = seed};
+  if (has_long_leases) {
+    config.node_count = kGroupSize;
+    config.group_count = 2 * share::kGroupCountPerClaimGroup;
+  }
+  ShareCluster cluster(config, tenants);
   const std::size_t host_count = cluster.get_gateway_host(gateway_count);
   while (cluster.now() < 40s) {
     cluster.run_for(random.draw_duration(1ms, 600ms));
+    if (has_long_leases && random.draw_bool(0.1)) {
+      const Duration latency = random.draw_duration(1ms, 600ms);
+      cluster.get_simulator().get_network().set_config({.latency = latency, .jitter = latency / 2});
+      cluster.run_for(random.draw_duration(1s, 6s));
+    }
     apply_random_fault(cluster, host_count, random);
   }
 
@@ -289,6 +299,9 @@ void run_campaign(std::uint64_t seed, std::size_t min_gateway_count) {
 
 TEST_P(LimitCampaignTest, HoldsThroughRandomFaultsAndRecovers) { run_campaign(GetParam(), 2); }
 TEST_P(LimitCampaignTest, HoldsWithBrokers) { run_campaign(GetParam(), share::kMaxClaimingGatewayCount + 1); }
+TEST_P(LimitCampaignTest, HoldsWithLongLeases) {
+  run_campaign(GetParam(), share::kMaxClaimingGatewayCount + 1, /*has_long_leases=*/true);
+}
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LimitCampaignTest, testing::Range<std::uint64_t>(0, get_seed_count()));
 

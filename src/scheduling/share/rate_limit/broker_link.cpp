@@ -21,7 +21,7 @@ constexpr Duration kPrefetchLifetime = 2 * kRenewalInterval;
 // A broker that is much slower than the other members is avoided for one to two of these.
 constexpr Duration kSlowBrokerDelay = 5s;
 
-constexpr int kMaxBackoffExponent = 5;
+constexpr int kMaxBackoffExponent = 10;
 
 }  // namespace
 
@@ -35,11 +35,12 @@ BrokerLink::BrokerLink(GroupId group, std::size_t slot, MapClient& maps, const s
       hooks_(hooks),
       stripe_price_(get_max_stripe_price(maps.get_map().disk_profile)),
       io_time_(maps.get_map().disk_profile.io_time),
+      max_lease_(get_max_lease(maps.get_map())),
       timer_(runtime_.get_timers(), [this] { send_exchange(); }) {}
 
 bool BrokerLink::check_usable(TimePoint now) {
-  const bool is_usable = now >= usable_time_ &&
-         get_peer().check_responsive(std::max(kMinSilenceTimeout, 4 * io_time_) + (4 * round_trip_time_));
+  const bool is_usable = now >= usable_time_ && get_peer().check_responsive(std::max(kMinSilenceTimeout, 4 * io_time_) +
+                                                                            (4 * round_trip_time_));
   unusable_time_ = is_usable ? kNever : std::min(unusable_time_, now);
   return is_usable;
 }
@@ -48,7 +49,9 @@ bool BrokerLink::check_answered_since(TimePoint time, TimePoint now) {
   if (answered_time_ >= time) return true;
   Call& probe = calls_[kCallCount];
   // The wait for its reply doubles with each attempt.
-  if (probe.send_time >= time && now - probe.send_time < std::clamp(probe.send_time - time, kMinSilenceTimeout, kLeaseDuration)) return false;
+  if (probe.send_time >= time &&
+      now - probe.send_time < std::clamp(probe.send_time - time, kMinSilenceTimeout, kLeaseDuration))
+    return false;
   probe.send_time = now;
   probe.scope.emplace(maps_.get_client(), *this).start_call(kCallCount, get_peer(), {.group = group_});
   return false;
@@ -56,10 +59,10 @@ bool BrokerLink::check_answered_since(TimePoint time, TimePoint now) {
 
 BrokerLink::Flow& BrokerLink::activate_flow(TenantId tenant, TimePoint now) {
   // The next request of an idle session could arrive after the broker has ended it.
-  if (active_flows_.empty() && now + (2 * kRenewalInterval) >= session_expiry_) end_session(now);
+  if (active_flows_.empty() && now + (2 * kRenewalInterval) + round_trip_time_ >= session_expiry_) end_session(now);
   if (session_ == 0) {
     session_ = runtime_.get_random().draw_bits() | 1U;
-    session_expiry_ = now + kLeaseDuration;
+    session_expiry_ = now + compute_lease(round_trip_time_, max_lease_);
   }
   Flow& flow = flows_[tenant];
   flow.report.tenant = tenant;
@@ -217,14 +220,14 @@ bool BrokerLink::is_slower_than_group() const {
 // request, like each after a failure, waits twice as long as the last.
 void BrokerLink::update_timer() {
   const auto unanswered_count =
-      static_cast<int>(std::min<std::uint64_t>(sequence_ - answered_sequence_, kCallCount));
+      static_cast<int>(std::min<std::uint64_t>(sequence_ - answered_sequence_, kMaxBackoffExponent));
   const int backoff_count = unanswered_count + failure_count_;
   const Duration interval = get_urgent_interval(maps_.get_map());
   const Duration delay =
       backoff_count == 0
           ? interval / 8
           : std::min(std::max(interval, 2 * round_trip_time_) * (1 << std::min(backoff_count - 1, kMaxBackoffExponent)),
-                     2 * kRenewalInterval);
+                     std::max(2 * kRenewalInterval, round_trip_time_ / 2));
   TimePoint time = due_time_;
   if (!active_flows_.empty() && sequence_ >= first_sequence_) {
     const Duration timeout = backoff_count == 0 ? kRenewalInterval : get_max_wait() + std::max(kRetryDelay, delay);
@@ -241,7 +244,8 @@ void BrokerLink::send_exchange() {
                          .incarnation = incarnation_,
                          .sequence = sequence_ + 1,
                          .policy_version = policy_version_,
-                         .max_wait = get_max_wait()};
+                         .max_wait = get_max_wait(),
+                         .round_trip_time = round_trip_time_};
   std::erase_if(active_flows_, [&](Flow* flow) {
     const bool is_reported = update_report(*flow, now);
     if (is_reported) request.flows.push_back(flow->report);
@@ -275,8 +279,8 @@ void BrokerLink::accept_outcome(std::uint32_t index, Result<ExchangeTokens::Repl
   const bool is_lost =
       reply.ok() && (reply->incarnation == 0 || (incarnation_ != 0 && reply->incarnation != incarnation_));
   if (reply.ok()) {
-    const Duration sample = std::clamp(now - call.send_time - reply->wait, Duration{}, kLeaseDuration);
-    round_trip_time_ += (sample - round_trip_time_) / (sample > round_trip_time_ ? 4 : 8);
+    const Duration sample = std::clamp(now - call.send_time - reply->wait, Duration{}, max_lease_);
+    round_trip_time_ += (sample - round_trip_time_) / (sample > round_trip_time_ ? 2 : 8);
   }
   const bool has_failed = !reply.ok() || reply->is_unavailable;
   failure_count_ = has_failed ? std::min(failure_count_ + 1, kMaxBackoffExponent) : 0;
@@ -294,8 +298,7 @@ void BrokerLink::accept_outcome(std::uint32_t index, Result<ExchangeTokens::Repl
     incarnation_ = reply->incarnation;
     acknowledged_sequence_ = std::max(acknowledged_sequence_, call.sequence);
     if (reply->lease > Duration{})
-      session_expiry_ = lease_expiry_ =
-          std::max(lease_expiry_, call.send_time + std::min(reply->lease, kLeaseDuration));
+      session_expiry_ = lease_expiry_ = std::max(lease_expiry_, call.send_time + std::min(reply->lease, max_lease_));
     for (std::size_t position = 0; position < call.tenants.size(); ++position) {
       const TokenGrant& grant = reply->grants[position];
       Flow& flow = flows_.at(call.tenants[position]);

@@ -128,6 +128,7 @@ class BrokerLink {
   const Hooks& hooks_;
   Cost stripe_price_;
   Duration io_time_;
+  Duration max_lease_;
 
   std::uint64_t session_ = 0;  // 0 if there is none.
   std::uint64_t incarnation_ = 0;
@@ -140,7 +141,7 @@ class BrokerLink {
   std::uint64_t first_sequence_ = 1;  // Of the session.
   std::uint64_t answered_sequence_ = 0;
   std::uint64_t acknowledged_sequence_ = 0;
-  std::array<Call, kCallCount + 1> calls_;  // By sequence, and then that of `check_answered_since`.
+  std::array<Call, kCallCount + 1> calls_;      // By sequence, and then that of `check_answered_since`.
   TimePoint answered_time_ = TimePoint::min();  // The latest send time of a call that has succeeded.
   TimePoint unusable_time_ = kNever;
   TimePoint send_time_ = TimePoint::min();

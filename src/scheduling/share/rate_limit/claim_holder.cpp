@@ -185,10 +185,14 @@ void ClaimHolder::set_standing_claim(Entry& entry, TimePoint now) const {
   if (entry.brokers.broker_count == 1 && now < entry.charge_time + kStandingClaimLifetime) {
     const qos::LimitShareProfile& capacities = entry.account->get_capacities();
     const auto reserved = static_cast<double>(entry.to_limit_share(entry.reserved_price));
+    const Duration lease_extension = entry.session->get_lease_duration(now) - kLeaseDuration;
     for (std::size_t step = 0; step < qos::kProfileSize; ++step) {
       // The successor's gateways also hold tokens in advance.
-      const Duration failover_time = std::min(qos::get_step_duration(step), kFailoverTime + qos::kProfileStep) + qos::kProfileStep;
-      const auto reserve = static_cast<LimitShare>(reserved * to_seconds(failover_time) / to_seconds(qos::kPromiseWindow));
+      const Duration failover_time =
+          std::min(qos::get_step_duration(step), kFailoverTime + lease_extension + qos::kProfileStep) +
+          qos::kProfileStep;
+      const auto reserve =
+          static_cast<LimitShare>(reserved * to_seconds(failover_time) / to_seconds(qos::kPromiseWindow));
       bounds[step] = std::clamp<LimitShare>(capacities[step] - std::max(reserve, capacities.back() / 2), 0,
                                             step == 0 ? qos::kWholeLimitShare : bounds[step - 1]);
     }

@@ -28,7 +28,7 @@ class ClaimHolder {
     Duration reply_margin{};  // A completion stays in the window for this much longer.
     Cost reserved_price{};    // What the reservation may complete in one window.
     BrokerPlacement brokers;
-    TimePoint charge_time;  // Of the latest attempt.
+    TimePoint charge_time;   // Of the latest attempt.
     bool is_active = false;  // In `active_`.
 
     // The owner sets these.

@@ -18,7 +18,7 @@ Bytes make_entry_key(GroupId group, GatewayId gateway, std::uint8_t index) {
 
 }  // namespace
 
-std::optional<ClaimTable> ClaimLog::load_table(Epoch join_epoch, TimePoint now) {
+std::optional<ClaimTable> ClaimLog::load_table(Epoch join_epoch, TimePoint now, Duration broker_lease) {
   const Bytes group_key = make_group_key(group_);
   const Result<std::optional<Bytes>> stored_epoch = storage_.get(group_key);
   if (!stored_epoch.ok() || *stored_epoch != wire::encode(join_epoch)) return std::nullopt;
@@ -28,7 +28,7 @@ std::optional<ClaimTable> ClaimLog::load_table(Epoch join_epoch, TimePoint now) 
     const std::optional<ClaimChanges> changes = wire::decode<ClaimChanges>(value);
     key.remove_prefix(group_key.size());
     is_valid = changes && key.size() > sizeof(GatewayId) &&
-               table.write_claims(consume_key_part<GatewayId>(key), *changes, now).ok();
+               table.write_claims(consume_key_part<GatewayId>(key), *changes, now, broker_lease).ok();
     return is_valid;
   };
   const Status status = storage_.scan(get_successor(group_key), get_prefix_end(group_key), replay_entry);

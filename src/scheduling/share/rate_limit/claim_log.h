@@ -16,7 +16,7 @@ class ClaimLog {
 
   // Returns the table that was stored in the membership interval from `join_epoch`, with every lease renewed at `now`.
   // Yields no value if there is none or it cannot be read.
-  std::optional<ClaimTable> load_table(Epoch join_epoch, TimePoint now);
+  std::optional<ClaimTable> load_table(Epoch join_epoch, TimePoint now, Duration broker_lease = kLeaseDuration);
 
   // Replaces all that is stored, atomically. Call before `append_changes`.
   void store_table(Epoch join_epoch, const ClaimTable& table);

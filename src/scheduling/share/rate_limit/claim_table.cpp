@@ -39,7 +39,7 @@ void ClaimTable::clear_claims(GatewayId gateway, GatewayEntry& entry) {
   for (const auto& [tenant, claim] : std::exchange(entry.claims, {})) update_total(gateway, claim, -1);
 }
 
-Result<bool> ClaimTable::write_claims(GatewayId gateway, const ClaimChanges& changes, TimePoint now) {
+Result<bool> ClaimTable::write_claims(GatewayId gateway, const ClaimChanges& changes, TimePoint now, Duration lease) {
   for (const auto& [tenant, sequence, claim] : changes.claims) {
     if (claim.limit_share < 0 || claim.limit_share > qos::kWholeLimitShare) {
       return absl::InvalidArgumentError(fmt::format("the claim of tenant {} has limit share {}, outside [0, {}]",
@@ -54,7 +54,9 @@ Result<bool> ClaimTable::write_claims(GatewayId gateway, const ClaimChanges& cha
   }
   GatewayEntry& entry = gateways_[gateway];
   if (entry.sequence < changes.base_sequence) return false;
-  if (std::exchange(entry.hold_expiry, now + kHoldDuration) <= now) leases_ = {};
+  if (entry.hold_expiry <= now) leases_ = {};
+  entry.hold_expiry =
+      std::max(entry.hold_expiry, now + get_hold_duration(is_broker_id(gateway) ? lease : kLeaseDuration));
   if (entry.sequence >= changes.sequence) return false;
   if (changes.base_sequence == 0) clear_claims(gateway, entry);
   store_claims(gateway, entry, changes.claims);
@@ -160,7 +162,9 @@ void ClaimTable::merge_claims(const ClaimList& list, TimePoint now) {
   leases_ = {};
   for (const GatewayClaims& copy : list) {
     GatewayEntry& entry = gateways_[copy.gateway];
-    const Duration remaining_hold = std::clamp(copy.remaining_hold, -2 * qos::kPromiseWindow, kHoldDuration);
+    const Duration remaining_hold =
+        std::clamp(copy.remaining_hold, -2 * qos::kPromiseWindow,
+                   get_hold_duration(is_broker_id(copy.gateway) ? kMaxLeaseDuration : kLeaseDuration));
     entry.hold_expiry = std::max(entry.hold_expiry, now + remaining_hold);
     if (copy.sequence <= entry.sequence) continue;
     entry.sequence = copy.sequence;

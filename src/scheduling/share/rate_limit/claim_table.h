@@ -14,7 +14,8 @@ class ClaimTable {
   // Renews the gateway's lease unless changes before `changes.base_sequence` are missing. Returns whether the table
   // advanced to `changes.sequence`. Fails, without any effect, if a claim is out of range or the table has
   // `kMaxGatewayCount` other gateways.
-  Result<bool> write_claims(GatewayId gateway, const ClaimChanges& changes, TimePoint now);
+  Result<bool> write_claims(GatewayId gateway, const ClaimChanges& changes, TimePoint now,
+                            Duration lease = kLeaseDuration);
 
   // The version is neither stored nor copied. Does nothing for an unknown gateway.
   void set_policy_version(GatewayId gateway, std::uint64_t version);

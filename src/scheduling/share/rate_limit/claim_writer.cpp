@@ -75,8 +75,10 @@ ClaimWriter::SlotSet ClaimWriter::start_round(const WriteClaims& request, TimePo
   renewal_time_ = start_time + runtime_.get_random().draw_duration(kRenewalInterval * 3 / 4, kRenewalInterval);
   renewal_start_time_ = start_time;
   renewal_calls_ = std::make_unique<rpc::CallSet<WriteClaims>>(maps_.get_client());
-  const WriteClaims renewal{
-      .header = request.header, .policy_version = request.policy_version, .active_tenants = request.active_tenants};
+  const WriteClaims renewal{.header = request.header,
+                            .policy_version = request.policy_version,
+                            .active_tenants = request.active_tenants,
+                            .lease = request.lease};
   for (std::uint32_t slot = 0; slot < kGroupSize; ++slot) {
     if (!voters[slot]) send_write(*renewal_calls_, slot, renewal, start_time);
   }
@@ -94,7 +96,6 @@ Task<std::vector<WriteClaims::Reply>> ClaimWriter::write_claims(WriteClaims requ
   rpc::CallSet<WriteClaims> calls(maps_.get_client());
   std::vector<WriteClaims::Reply> replies;
   absl::InlinedVector<TimePoint, 4> send_times;  // By attempt.
-  Duration median_time{};                        // Of the calls of a majority.
   for (SlotSet accepted; is_current(); targets = ~accepted) {
     for (std::uint32_t slot = 0; slot < kGroupSize; ++slot) {
       if (targets[slot])
@@ -114,13 +115,13 @@ Task<std::vector<WriteClaims::Reply>> ClaimWriter::write_claims(WriteClaims requ
       reply->lacks_lease |= !maps_.trusts_lease(get_member(slot));
       replies.push_back(*std::move(reply));
       if (replies.size() == (kMajority + 1) / 2) {
-        median_time = runtime_.now() - send_times[tag / kGroupSize];
-        round_trip_time_ += (median_time - round_trip_time_) / 8;
+        median_time_ = runtime_.now() - send_times[tag / kGroupSize];
+        round_trip_time_ += (median_time_ - round_trip_time_) / 8;
       }
       if (replies.size() < kMajority) continue;
       voter_count_ = get_read_reply_count(std::ranges::count(replies, true, &WriteClaims::Reply::lacks_lease));
       if (replies.size() < voter_count_) continue;
-      backoff_ = std::min(backoff_, 2 * median_time);
+      backoff_ = std::min(backoff_, 2 * median_time_);
       co_return replies;
     }
     backoff_ = calls.get_pending_count() > 0 ? std::min(2 * timeout, round_timeout_) : Duration{};

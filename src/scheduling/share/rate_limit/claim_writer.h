@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include <algorithm>
 #include <bitset>
 
 #include "control/client/map_client.h"
@@ -23,6 +24,10 @@ class ClaimWriter {
 
   void set_round_timeout(Duration timeout) { round_timeout_ = timeout; }
   [[nodiscard]] Duration get_round_trip_time() const { return round_trip_time_; }
+
+  // The time that the next round should allow for.
+  [[nodiscard]] Duration estimate_delay() const { return std::max({round_trip_time_, median_time_, backoff_ / 2}); }
+
   [[nodiscard]] bool has_claims() const { return claim_count_ > 0; }
 
   // When the next write is due even without a change, to renew the lease at every member.
@@ -59,6 +64,7 @@ class ClaimWriter {
   std::size_t voter_count_ = kMajority;                       // The replies that the last round needed.
   TimePoint renewal_time_ = TimePoint::min();
   Duration round_trip_time_{};  // Smoothed, and including the members' syncs.
+  Duration median_time_{};      // Of the calls of the latest majority.
   Duration round_timeout_ = kRoundTimeout;
   Duration backoff_{};  // The least wait for a retransmission. It doubles while members are silent, across rounds too.
 

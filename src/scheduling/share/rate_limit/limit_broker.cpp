@@ -42,6 +42,7 @@ LimitBroker::LimitBroker(GroupId group, MapClient& maps, const TenantTable& tena
     : runtime_(maps.get_client().get_runtime()),
       table_(tenants),
       group_index_(find_group_index(group, maps.get_map())),
+      max_lease_(get_max_lease(maps.get_map())),
       claims_(make_broker_id(runtime_.get_random().draw_bits()), maps,
               [this](TenantId tenant) {
                 if (waiting_tenants_.contains(tenant)) retry_timer_.start_at(retry_time_ = runtime_.now());
@@ -50,7 +51,7 @@ LimitBroker::LimitBroker(GroupId group, MapClient& maps, const TenantTable& tena
       retry_timer_(runtime_.get_timers(), [this] { serve_queues(); }) {
   // The first write then waits for the event loop, and carries the first claims.
   claim_session_.set_needs_lease(false);
-  claim_session_.set_round_timeout(kBrokerRoundTimeout);
+  claim_session_.allow_slow_rounds();
   claim_session_.start_renewals();
 }
 
@@ -96,8 +97,8 @@ void LimitBroker::end_session(Session& session) {
 }
 
 void LimitBroker::extend_lease(Session& session) {
-  const TimePoint expiry = claim_session_.get_lease_expiry();
   const TimePoint now = runtime_.now();
+  const TimePoint expiry = std::min(claim_session_.get_lease_expiry(), now + session.lease);
   if (expiry <= std::max(now, session.lease_expiry) || session.has_expired(now) || claim_session_.is_stale(now)) return;
   session.lease_expiry = expiry;
   session.expiry_timer.start_at(expiry);
@@ -186,7 +187,7 @@ void LimitBroker::serve_queue(TenantEntry& tenant) {
     if (session == nullptr) continue;
     Flow& flow = session->flows[claim.tenant];
     // A gateway that still waits repeats its demand. Running requests take nothing that finished ones lack.
-    if (tenant.policy.limit && flow.queued_price > Cost{} && session->arrival_time > now - (2 * kRenewalInterval) &&
+    if (tenant.policy.limit && flow.queued_price > Cost{} && session->arrival_time > now - (session->lease / 2) &&
         (flow.report.has_waiting_reply || !claim.account->was_exhausted(now))) {
       const Cost first_price = flow.report.first_total - flow.granted_total;
       if (claim_session_.is_stale(now) || (first_price > Cost{} && !try_grant(tenant, *session, flow, first_price)))
@@ -246,7 +247,9 @@ void LimitBroker::exchange_tokens(const ExchangeTokens& request, const rpc::Resp
   session->sequence = request.sequence;
   session->policy_version = request.policy_version;
   session->arrival_time = now;
-  if (session->lease_expiry == TimePoint::min()) session->expiry_timer.start_at(now + kLeaseDuration);
+  session->lease = compute_lease(request.round_trip_time, max_lease_);
+  claim_session_.record_gateway_round_trip(request.round_trip_time, now);
+  if (session->lease_expiry == TimePoint::min()) session->expiry_timer.start_at(now + session->lease);
 
   Call call{.responder = responder, .arrival_time = now};
   call.tenants.reserve(request.flows.size());

@@ -57,6 +57,7 @@ class LimitBroker {
     std::uint64_t incarnation;
     std::uint64_t sequence = 0;
     std::uint64_t policy_version = 0;
+    Duration lease = kLeaseDuration;            // What the gateway's round trip needs.
     TimePoint arrival_time;                     // Of the latest request.
     TimePoint lease_expiry = TimePoint::min();  // Before the first lease, the session has no token to spend.
     absl::node_hash_map<TenantId, Flow> flows;
@@ -88,6 +89,7 @@ class LimitBroker {
   Runtime& runtime_;
   const TenantTable& table_;
   std::size_t group_index_;
+  Duration max_lease_;
   std::optional<std::uint64_t> policy_version_;
   ClaimHolder claims_;
   RateLimitSession& claim_session_;

@@ -104,7 +104,9 @@ std::optional<Duration> RateLimitAccount::plan_change(TimePoint now) {
     // Only `force_charge` takes the usage past the announced claim.
     if (announced_[step] < std::min(usage[step], qos::kWholeLimitShare)) return Duration::zero();
     const LimitShare tolerance = step == 0 ? 0 : announced_[0] / kToleranceDivisor;
-    has_excess = has_excess || announced_[step] > std::max(usage[step] + (2 * headroom_[step]) + required, get_standing_bound(step, now)) + tolerance;
+    has_excess = has_excess || announced_[step] > std::max(usage[step] + (2 * headroom_[step]) + required,
+                                                           get_standing_bound(step, now)) +
+                                                      tolerance;
   }
   return has_excess || needs_headroom(now) || lacks_standing_claim(now) ? std::optional(change_delay_) : std::nullopt;
 }
@@ -125,8 +127,8 @@ std::optional<LimitClaim> RateLimitAccount::announce_claim(TimePoint now) {
     }
     // No interval needs more than a longer one.
     ceiling = std::min({ceiling, get_capacity(step, now), step == 0 ? qos::kWholeLimitShare : announced_[step - 1]});
-    announced_[step] =
-        std::min({std::max(usage[step] + headroom_[step] + required, get_standing_bound(step, now)), std::max(ceiling, usage[step]), qos::kWholeLimitShare});
+    announced_[step] = std::min({std::max(usage[step] + headroom_[step] + required, get_standing_bound(step, now)),
+                                 std::max(ceiling, usage[step]), qos::kWholeLimitShare});
     bounds[step] = std::min(bounds[step], announced_[step]);
   }
   bucket_.set_bounds(bounds);
@@ -148,8 +150,9 @@ void RateLimitAccount::confirm_claim(const std::optional<qos::LimitShareProfile>
       // A part of a request's price would serve nobody, and headroom leaves half of what is free to other gateways.
       const LimitShare free = get_capacity(step, now) - peer_bounds_[step] - usage[step];
       if (free >= get_refused(now))
-        bounds[step] =
-            std::clamp(std::max(usage[step] + ((free + std::min(required, free)) / 2), std::min(get_standing_bound(step, now), usage[step] + free)), bounds[step], announced_[step]);
+        bounds[step] = std::clamp(std::max(usage[step] + ((free + std::min(required, free)) / 2),
+                                           std::min(get_standing_bound(step, now), usage[step] + free)),
+                                  bounds[step], announced_[step]);
       do_all_steps_fit = do_all_steps_fit && bounds[step] <= usage[step] + free;
       is_at_capacity = is_at_capacity || announced_[step] >= capacities_[step];
     }

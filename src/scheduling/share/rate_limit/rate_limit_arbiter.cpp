@@ -23,6 +23,7 @@ RateLimitArbiter::RateLimitArbiter(NodeId self, GroupId group, MapClient& maps, 
       maps_(maps),
       runtime_(maps.get_client().get_runtime()),
       is_synced_(std::move(is_synced)),
+      max_lease_(get_max_lease(maps.get_map())),
       log_(storage, group) {
   update_membership_interval();
 }
@@ -44,7 +45,7 @@ void RateLimitArbiter::update_membership_interval() {
   } else if (std::max(*join_epoch, map.nodes[self_].boot_epoch) <= map.creation_epoch) {
     start_voting();  // A process that has been a member since the group was created has missed nothing.
   } else {
-    stored_table_ = log_.load_table(*join_epoch, runtime_.now());
+    stored_table_ = log_.load_table(*join_epoch, runtime_.now(), max_lease_);
     catch_up_task_.emplace().spawn(catch_up());
   }
 }
@@ -76,8 +77,10 @@ Result<WriteClaims::Reply> RateLimitArbiter::write_claims(const WriteClaims& req
   Status status = check_epoch(request.header.epoch);
   if (status.ok() && !is_voting_) status = make_not_voting_error();
   const TimePoint now = runtime_.now();
-  const Result<bool> has_changed =
-      status.ok() ? table_.write_claims(request.header.gateway, request.changes, now) : status;
+  const Result<bool> has_changed = status.ok()
+                                       ? table_.write_claims(request.header.gateway, request.changes, now,
+                                                             std::clamp(request.lease, kLeaseDuration, max_lease_))
+                                       : status;
   if (!has_changed.ok()) return has_changed.status();
   table_.set_policy_version(request.header.gateway, request.policy_version);
   if (*has_changed) log_.append_changes(request.header.gateway, request.changes, table_);
@@ -123,10 +126,9 @@ Task<> RateLimitArbiter::catch_up() {
     if (co_await copy_from_members()) break;
     // The gateways get no limit share for two steps after `history_start_`, so the other members have one more to
     // return.
-    const Duration timeout = maps_.get_map().has_format4() ? kHoldDuration + qos::kProfileStep
-                                                           : kHoldDuration + kRoundTimeout + qos::kPromiseWindow;
+    const Duration timeout = maps_.get_map().has_format4() ? kHoldDuration + qos::kProfileStep : kClaimLifetime;
     if (synced_time < runtime_.now() - timeout) {
-      history_start_ = std::max(history_start_, synced_time + kHoldDuration);
+      history_start_ = std::max(history_start_, synced_time + get_hold_duration(max_lease_));
       break;
     }
   }

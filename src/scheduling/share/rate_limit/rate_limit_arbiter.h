@@ -48,6 +48,7 @@ class RateLimitArbiter {
   MapClient& maps_;
   Runtime& runtime_;
   std::function<bool(GroupId)> is_synced_;
+  Duration max_lease_;
   std::optional<Epoch> join_epoch_;  // No value if this node is not a member.
   bool is_voting_ = false;
   ClaimTable table_;

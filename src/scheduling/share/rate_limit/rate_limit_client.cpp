@@ -55,7 +55,7 @@ void RateLimitClient::update_gateway_count() {
   uses_brokers_ = true;
   for (std::size_t index = 0; index < claims_.get_session_count(); ++index) {
     claims_.get_session(index).set_needs_lease(index == 0);
-    claims_.get_session(index).set_round_timeout(kBrokerRoundTimeout);
+    claims_.get_session(index).allow_slow_rounds();
   }
 }
 

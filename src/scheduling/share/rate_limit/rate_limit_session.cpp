@@ -37,6 +37,7 @@ RateLimitSession::RateLimitSession(GatewayId gateway, GroupId group, MapClient& 
       on_raise_(std::move(on_raise)),
       update_account_(std::move(update_account)),
       writer_(gateway, group, maps),
+      max_lease_(is_broker_id(gateway) ? get_max_lease(maps.get_map()) : kLeaseDuration),
       is_broker_(is_broker_id(gateway)),
       signal_(runtime_) {}
 
@@ -46,6 +47,17 @@ void RateLimitSession::start_renewals() {
 
 void RateLimitSession::set_needs_lease(bool needs_lease) {
   if (!std::exchange(needs_lease_, needs_lease) && needs_lease) signal_.notify();
+}
+
+void RateLimitSession::record_gateway_round_trip(Duration time, TimePoint now) {
+  if (time < gateway_round_trip_time_ && now < gateway_round_trip_expiry_) return;
+  gateway_round_trip_time_ = std::clamp(time, Duration{}, max_lease_);
+  gateway_round_trip_expiry_ = now + compute_lease(time, max_lease_);
+}
+
+Duration RateLimitSession::get_lease_duration(TimePoint now) const {
+  const Duration gateway_time = now < gateway_round_trip_expiry_ ? gateway_round_trip_time_ : Duration{};
+  return compute_lease(writer_.estimate_delay() + gateway_time, max_lease_);
 }
 
 void RateLimitSession::remove_tenant(TenantId tenant) {
@@ -138,16 +150,19 @@ Task<std::vector<WriteClaims::Reply>> RateLimitSession::write_claims(std::vector
   std::optional<std::vector<TenantId>> active_tenants;
   if (activity_hooks_.list_tenants && send_time >= writer_.get_renewal_time())
     active_tenants = activity_hooks_.list_tenants();
+  const Duration lease = get_lease_duration(send_time);
+  if (allows_slow_rounds_) writer_.set_round_timeout(lease - kRenewalInterval);
   WriteClaims request{.tenants = std::move(tenants),
                       .list_peers = list_peers,
                       .policy_version = policy_version_,
                       .active_tenants = active_tenants,
                       .list_raises = needs_raises_,
-.list_contended = is_broker_ && send_time >= writer_.get_renewal_time()};
+                      .list_contended = is_broker_ && send_time >= writer_.get_renewal_time(),
+                      .lease = lease};
   std::vector<WriteClaims::Reply> replies = co_await writer_.write_claims(std::move(request));
   check_lease(runtime_.now());
   if (replies.empty()) co_return replies;
-  if (std::exchange(lease_expiry_, send_time + kLeaseDuration) == kNever) {
+  if (std::exchange(lease_expiry_, std::max(get_lease_expiry(), send_time + lease)) == kNever) {
     lease_start_time_ = send_time;
     policy_deadline_ = send_time + kPolicyTimeout;
     required_policy_version_ = std::numeric_limits<std::uint64_t>::max();
@@ -176,7 +191,8 @@ Task<std::vector<WriteClaims::Reply>> RateLimitSession::write_claims(std::vector
 void RateLimitSession::record_contention(const std::vector<TenantId>& tenants) {
   for (const TenantId tenant : tenants) {
     const auto entry = entries_.find(tenant);
-    if (entry != entries_.end() && entry->second.account.record_contention(runtime_.now())) schedule_change(tenant, /*is_urgent=*/true);
+    if (entry != entries_.end() && entry->second.account.record_contention(runtime_.now()))
+      schedule_change(tenant, /*is_urgent=*/true);
   }
 }
 

@@ -37,7 +37,14 @@ class RateLimitSession {
   // If not, the session renews its lease only while it has a claim or a list of active tenants.
   void set_needs_lease(bool needs_lease);
 
-  void set_round_timeout(Duration timeout) { writer_.set_round_timeout(timeout); }
+  // Lets a round take most of a lease. A delayed write may then prolong the claims of a dead holder by that much.
+  void allow_slow_rounds() { allows_slow_rounds_ = true; }
+
+  // Of a broker: the round trip to one of its gateways, whose tokens need a part of the lease.
+  void record_gateway_round_trip(Duration time, TimePoint now);
+
+  // What the next write asks for.
+  [[nodiscard]] Duration get_lease_duration(TimePoint now) const;
 
   void set_policy_version(std::uint64_t version) { policy_version_ = version; }
 
@@ -121,7 +128,11 @@ class RateLimitSession {
   TimePoint claim_time_ = TimePoint::min();  // When the session last had a claim.
   TimePoint stale_time_;                     // When a member first reported `awaited_policy_version_`.
   std::uint64_t awaited_policy_version_ = 0;
+  Duration gateway_round_trip_time_{};  // The longest recent one.
+  TimePoint gateway_round_trip_expiry_ = TimePoint::min();
+  Duration max_lease_;
   bool is_broker_;
+  bool allows_slow_rounds_ = false;
   bool needs_lease_ = true;
   bool is_started_ = false;
   bool needs_raises_ = true;
