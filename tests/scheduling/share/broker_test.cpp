@@ -102,6 +102,14 @@ TEST(BrokerTest, AGatewayWhoseOwnLinkStallsStartsNoOtherBroker) {
     EXPECT_EQ(cluster.get_maps(node).get_client().get_call_count() > 0, node == share::kMajority) << "node " << node;
 }
 
+TEST(BrokerTest, GatewaysLeaveASlowBroker) {
+  ShareCluster cluster({.gateway_count = kGatewayCount}, make_tenants(/*has_limits=*/true));
+  cluster.run_for(2s);
+  cluster.get_process(share::kMajority).set_link_fault({.round_trip = 150ms});
+  cluster.run_for(4s);
+  EXPECT_LT(measure_period(cluster, 3s).waited_fraction, 0.2);
+}
+
 TEST(BrokerTest, ALargeClusterServesItsTenantsAtRoundTripsNearASecond) {
   ShareCluster cluster(
       {.node_count = kGroupSize, .gateway_count = kGatewayCount, .group_count = 2 * share::kGroupCountPerClaimGroup},

@@ -18,7 +18,9 @@ constexpr Duration kMaxBatchDelay = 25ms;
 // A prefetch is returned if the tenant has had no request for this long.
 constexpr Duration kPrefetchLifetime = 2 * kRenewalInterval;
 
-// A broker that is much slower than the other members is avoided for one to two of these.
+// A broker that is much slower than the other members for the first of these is avoided for one to two of the
+// second. The members' estimates take about a second to follow a delay of the gateway's own link.
+constexpr Duration kSlowBrokerTimeout = 1500ms;
 constexpr Duration kSlowBrokerDelay = 5s;
 
 constexpr int kMaxBackoffExponent = 10;
@@ -285,7 +287,8 @@ void BrokerLink::accept_outcome(std::uint32_t index, Result<ExchangeTokens::Repl
   const bool has_failed = !reply.ok() || reply->is_unavailable;
   failure_count_ = has_failed ? std::min(failure_count_ + 1, kMaxBackoffExponent) : 0;
   if (has_failed) usable_time_ = std::max(usable_time_, now + kRoundTimeout);
-  if (now >= usable_time_ && is_slower_than_group()) {
+  slow_time_ = now >= usable_time_ && is_slower_than_group() ? std::min(slow_time_, now) : kNever;
+  if (slow_time_ < now - kSlowBrokerTimeout) {
     usable_time_ = now + runtime_.get_random().draw_duration(kSlowBrokerDelay, 2 * kSlowBrokerDelay);
     round_trip_time_ /= 2;
   }

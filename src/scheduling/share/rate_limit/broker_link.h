@@ -144,6 +144,7 @@ class BrokerLink {
   std::array<Call, kCallCount + 1> calls_;      // By sequence, and then that of `check_answered_since`.
   TimePoint answered_time_ = TimePoint::min();  // The latest send time of a call that has succeeded.
   TimePoint unusable_time_ = kNever;
+  TimePoint slow_time_ = kNever;  // Since when `is_slower_than_group`.
   TimePoint send_time_ = TimePoint::min();
   TimePoint due_time_ = kNever;
   TimePoint usable_time_ = TimePoint::min();  // The gateway prefers other brokers before this.
