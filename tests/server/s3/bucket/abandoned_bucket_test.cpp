@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "server/s3/cluster_service_fixture.h"
 #include "storage/campaign/operator_mistakes.h"
 
@@ -139,6 +141,22 @@ TEST_P(RecoveredBucketTest, OnlyABackupThatIsNewerThanTheVolumesDisablesTheirCon
   } else {
     EXPECT_EQ(list_anonymously(), "200");
   }
+}
+
+using KnownIssueRestoredBucket = AbandonedBucketTest;
+
+// The simulated rollback hides the write counts, as the restore of etcd together with the volumes does.
+TEST_F(KnownIssueRestoredBucket, StaysPrivateWithoutARecovery) {
+  store_configurations();
+  run_for(1s);
+  for (NodeId node = 0; node < kGroupSize; ++node) cluster_->save_disk_snapshot(node);
+  revoke_configurations();
+  run_for(15s);
+  for (NodeId node = 0; node < kGroupSize; ++node)
+    ASSERT_TRUE(cluster_->restart_process(cluster_->get_node_process(node), RestartDisk::kStale).ok());
+  run_for(20s);
+  const std::string outcome = list_anonymously();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, "200"), "outcome");
 }
 
 }  // namespace

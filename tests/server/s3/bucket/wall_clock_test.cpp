@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "server/s3/cluster_service_fixture.h"
 
 namespace tierq::s3 {
@@ -73,6 +75,28 @@ TEST_F(RackClockTest, AGatewayThatSharesARacksWrongClockDatesNoObjectByIt) {
   set_gateway_skew(0s);
   for (int index = 0; index < 10; ++index) run_call({"HEAD", fmt::format("/bucket/{}", index)});
   EXPECT_EQ(count_objects_after_pass(), 200);
+}
+
+class KnownIssueRackClock : public WallClockTest {
+ protected:
+  KnownIssueRackClock() {
+    node_count_ = 18;
+    config_.rack_count = 2;
+  }
+
+  void set_shared_skew(Duration skew) {
+    for (NodeId node = 0; node < 18; node += 2) cluster_->get_node_process(node).set_wall_clock_skew(skew);
+    set_gateway_skew(skew);
+  }
+};
+
+TEST_F(KnownIssueRackClock, AGatewayThatSharesTheWrongClockOfOneOfTwoRacksDatesNoObjectByIt) {
+  set_shared_skew(-3 * 24h);
+  for (int index = 0; index < 20; ++index) run_call({"PUT", fmt::format("/bucket/{}", index), "data"});
+  set_shared_skew(0s);
+  for (int index = 0; index < 10; ++index) run_call({"HEAD", fmt::format("/bucket/{}", index)});
+  const std::size_t object_count = count_objects_after_pass();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(object_count, 20), "object_count");
 }
 
 }  // namespace

@@ -1,3 +1,7 @@
+#include <gtest/gtest-spi.h>
+
+#include <set>
+
 #include "server/s3/cluster_service_fixture.h"
 
 namespace tierq::s3 {
@@ -131,6 +135,22 @@ TEST_F(ReadConditionTest, AFileThatChangesDuringItsPutIsNewerThanTheObjectAfterO
     for (const std::string& date : dates)
       EXPECT_EQ(get_outcome({"GET", "/bucket/key", "", {{"if-modified-since", date}}}), "200") << date;
   }
+}
+
+using KnownIssueObjectDate = ServiceTest;
+
+TEST_F(KnownIssueObjectDate, AFileThatChangesDuringItsPutIsNewerThanTheObjectAfterEightOverlappingWrites) {
+  TaskScope calls;
+  calls.spawn(send_slow_put(*this, "old", 40s));
+  simulator.run_for(5s);
+  const WallTime change_time = runtime.get_wall_time();
+  for (int index = 0; index < 8; ++index) {
+    simulator.run_for(3s);
+    run_call({"PUT", "/bucket/key", "new"});
+  }
+  simulator.run_for(20s);
+  const auto date = http::parse_date(run_call({"HEAD", "/bucket/key"}).fields["last-modified"]);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(date < change_time), "change_time");
 }
 
 // There are more versions than a record remembers dates.
