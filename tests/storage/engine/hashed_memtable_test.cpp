@@ -134,7 +134,7 @@ TEST_F(HashedMemtableTest, ReadersOfOtherThreadsSeeWholeBatches) {
   is_finished = true;
 }
 
-// RocksDB's skip list makes 30,000 comparisons for the insertions.
+// RocksDB's skip list makes 19,000 comparisons.
 TEST_F(HashedMemtableTest, NeitherInsertionsNorAScanPastAHotKeyCompareItsEntries) {
   rocksdb::SetPerfLevel(rocksdb::kEnableCount);
   rocksdb::get_perf_context()->Reset();
