@@ -1,6 +1,6 @@
 # A journal and a row cache in front of RocksDB
 
-**This is a design. None of it is built**, because wrong answers that still had a fix to try went first. The gains are estimates.
+**This is a design**, and its gains are estimates. The row cache was [built later](2360-the-row-cache.md), with changes, and [a memtable](2361-a-hashed-memtable.md) took the place of the journal.
 
 ## Where a node's time goes
 One profile of 8 s on real processes: 10 nodes with 2 modeled disks each on tmpfs, 5,200 requests/s of the reference load at size scale 256, no fault, with the two commit rounds of [1710](1710-confirmation-and-replay.md).
