@@ -120,6 +120,17 @@ TEST(BrokerTest, ALargeClusterServesItsTenantsAtRoundTripsNearASecond) {
   EXPECT_GT(measure_period(cluster, 4s).completed_fraction, 0.9);
 }
 
+// A renewal takes nine calls, and every other one is skipped.
+TEST(BrokerTest, ManyGatewaysRenewTheirLeasesLessOften) {
+  constexpr std::size_t kLargeGatewayCount = 70;
+  ShareCluster cluster({.gateway_count = kLargeGatewayCount}, {{.policy = {.limit = 100}, .load = 1e-6}});
+  cluster.run_for(2s);
+  const rpc::Client& client = cluster.get_maps(cluster.get_gateway_host(0)).get_client();
+  const std::uint64_t earlier_count = client.get_call_count();
+  cluster.run_for(4s);
+  EXPECT_LT(client.get_call_count() - earlier_count, 4 * 3 * kGroupSize);
+}
+
 TEST(BrokerTest, AGatewayRenewsOneLeaseWhateverTheGroupCount) {
   const auto count_calls = [](std::size_t group_count) {
     ShareCluster cluster({.node_count = kGroupSize, .gateway_count = kGatewayCount, .group_count = group_count}, {});

@@ -27,5 +27,35 @@ TEST_P(KnownIssueLimit, ALimitedTenantIsServedSoonAfterARestartWithSixStores) {
   EXPECT_LT(outage_seconds, 4);
 }
 
+// Each lost broker's claim blocks a ninth of the limit until its lease has ended, and all nine are lost in one window.
+TEST(KnownIssueBroker, AReservationAtItsLimitHoldsWhileEveryMemberRestartsInTurn) {
+  ShareCluster cluster({.gateway_count = 12}, {{.policy = {.reservation = 100, .limit = 100}, .load = 25}});
+  cluster.run_for(12s);
+  for (std::size_t node = 0; node < 10; node += 2) {
+    for (const std::size_t host : {node, node + 1}) cluster.crash_host(host);
+    cluster.run_for(700ms);
+    for (const std::size_t host : {node, node + 1}) cluster.restart_host(host);
+    cluster.run_for(700ms);
+  }
+  cluster.run_for(10s);
+  const double window_units = cluster.get_tenants()[0].history.get_min_window(2s, cluster.now());
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(window_units, 1000), "window_units");
+  EXPECT_GE(window_units, 850);
+}
+
+// With one claim group, a lease lasts `kLeaseDuration`, which is less than the round trips to renew it and pass it on.
+TEST(KnownIssueBroker, ASmallClusterServesALimitedTenantAtRoundTripsNearASecond) {
+  ShareCluster cluster({.gateway_count = 12}, {{.policy = {.limit = 200}, .load = 8}});
+  cluster.run_for(2s);
+  cluster.get_simulator().get_network().set_config({.latency = 400ms, .jitter = 100ms});
+  cluster.run_for(10s);
+  cluster.get_simulator().get_network().set_config({});
+  cluster.run_for(6s);
+  const TenantHistory& history = cluster.get_tenants()[0].history;
+  const double delayed_units = history.sum_completions(8s, 12s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(delayed_units, 300), "delayed_units");
+  EXPECT_GE(history.sum_completions(14s, 18s), 300);
+}
+
 }  // namespace
 }  // namespace tierq::test

@@ -71,8 +71,8 @@ std::shared_ptr<ClaimHolder::Entry> ClaimHolder::set_tenant(TenantId tenant, con
   std::shared_ptr<Entry>& entry = entries_[tenant];
   if (!entry) {
     RateLimitSession& session = sessions_[get_shard_index(tenant, sessions_.size())];
-    entry =
-        std::make_shared<Entry>(Entry{.tenant = tenant, .session = &session, .account = &session.get_account(tenant)});
+    entry = std::make_shared<Entry>(Entry{.tenant = tenant, .session = &session});
+    if (is_broker_) entry->account = &session.get_account(tenant);
   }
   const ReplyMargin margin = compute_reply_margin(policy, profile_);
   entry->limit.set_limit(policy.limit.value_or(0), get_burst_units(policy, profile_) - margin.units, runtime_.now());
@@ -91,6 +91,7 @@ void ClaimHolder::update_limit_share(Entry& entry, TimePoint now) const {
   entry.limit_share_update_time = now + kRetryDelay;
   const double nanoseconds = entry.limit.get_units(now) * qos::to_double(profile_.get_unit_cost());
   const double factor = std::exchange(entry.limit_share_nanoseconds, nanoseconds) / nanoseconds;
+  if (entry.account == nullptr) return;
   if (factor < 1) entry.account->scale_history(factor, now);
   // The headroom of a gateway of version 0.6.0 would fill the short intervals.
   if (!maps_.get_map().has_format4()) return;
@@ -125,7 +126,9 @@ ClaimHolder::Entry* ClaimHolder::find_limited_entry(TenantId tenant) {
 
 void ClaimHolder::prepare_charge(Entry& entry, TimePoint now) {
   entry.session->check_lease(now);
-  if (now >= entry.limit_share_update_time) update_limit_share(entry, now);
+  const bool is_first = entry.account == nullptr;
+  if (is_first) entry.account = &entry.session->get_account(entry.tenant);
+  if (is_first || now >= entry.limit_share_update_time) update_limit_share(entry, now);
   entry.charge_time = now;
   if (std::exchange(entry.is_active, true)) return;
   set_headroom(entry, now);

@@ -21,7 +21,7 @@ class ClaimHolder {
   struct Entry {
     TenantId tenant = 0;
     RateLimitSession* session = nullptr;
-    RateLimitAccount* account = nullptr;  // Valid while `limit.is_limited()`.
+    RateLimitAccount* account = nullptr;  // Null at a gateway before its first charge. Invalid after `remove_tenant`.
     WindowLimit limit;
     double limit_share_nanoseconds = 0;  // The price that `kWholeLimitShare` stands for in the account.
     TimePoint limit_share_update_time;

@@ -183,9 +183,9 @@ Task<bool> RateLimitClient::wait_in_queue(const Entry& entry, WaitQueue& queue, 
     const TimePoint now = runtime_.now();
     if (now >= deadline) co_return false;
     // A refused increase is requested again only by another attempt.
-    co_await signal.wait_until(
-        is_first ? std::min({deadline, now + kRetryDelay, entry.claim->account->get_bucket().get_next_expiry(now)})
-                 : deadline);
+    const RateLimitAccount* account = entry.claim->account;
+    const TimePoint expiry = account == nullptr ? kNever : account->get_bucket().get_next_expiry(now);
+    co_await signal.wait_until(is_first ? std::min({deadline, now + kRetryDelay, expiry}) : deadline);
   }
   co_return true;
 }
@@ -216,7 +216,7 @@ bool RateLimitClient::lacks_limit_share(const Entry& entry, TimePoint deadline) 
     const TenantId tenant = entry.claim->tenant;
     return tokens_.is_exhausted(tenant) && entry.pending_price >= tokens_.estimate_spending(tenant, end_time - now);
   }
-  if (!entry.claim->session->has_lease()) return true;
+  if (!entry.claim->session->has_lease() || entry.claim->account == nullptr) return true;
   const qos::LimitBucket& bucket = entry.claim->account->get_bucket();
   const LimitShare expiring = bucket.get_usage(now) - bucket.get_usage(end_time);
   return entry.claim->account->was_exhausted(now) && entry.claim->to_limit_share(entry.pending_price) >= expiring;
@@ -245,8 +245,8 @@ void RateLimitClient::add_pending_request(TenantId tenant, Cost price, PendingRe
 
 Duration RateLimitClient::get_limit_delay(TenantId tenant) {
   const Entry* entry = find_limited_entry(tenant);
-  const LimitShare excess =
-      entry == nullptr ? 0 : entry->claim->account->get_bucket().get_usage(runtime_.now()) - qos::kWholeLimitShare;
+  if (entry == nullptr || entry->claim->account == nullptr) return {};
+  const LimitShare excess = entry->claim->account->get_bucket().get_usage(runtime_.now()) - qos::kWholeLimitShare;
   // All usage leaves the window within its length.
   return from_seconds(to_seconds(qos::kPromiseWindow) *
                       std::clamp(static_cast<double>(excess) / qos::kWholeLimitShare, 0.0, 1.0));

@@ -14,6 +14,9 @@ constexpr Duration kPolicyTimeout = 2s;
 // The longest that tenants without a limit wait for the tenant table after a pause, if the group does not answer.
 constexpr Duration kResumeTimeout = 1s;
 
+// With more gateways than this, a lease without a claim skips every other renewal.
+constexpr std::uint32_t kMaxFrequentRenewalCount = 64;
+
 // Keeps a reply that lists the claims of 800 gateways below the frame size.
 constexpr std::size_t kMaxChangesPerWrite = 500;
 
@@ -95,8 +98,16 @@ void RateLimitSession::revoke_claims() {
 // The renewals go on for one more lease after the last claim, so that every member learns of its end.
 bool RateLimitSession::can_skip_renewal(TimePoint now) {
   if (writer_.has_claims()) claim_time_ = now;
-  return !needs_lease_ && scheduled_.empty() && claim_time_ < now - kLeaseDuration &&
+  const bool is_lease_recent = !is_broker_ && allows_slow_rounds_ && gateway_count_ > kMaxFrequentRenewalCount &&
+                               get_lease_expiry() > now + kLeaseDuration - (3 * kRenewalInterval / 2);
+  return (!needs_lease_ || is_lease_recent) && scheduled_.empty() && claim_time_ < now - kLeaseDuration &&
          !(activity_hooks_.list_tenants && activity_hooks_.list_tenants());
+}
+
+// When to check again after a skipped renewal.
+TimePoint RateLimitSession::get_poll_time() const {
+  if (needs_lease_) return runtime_.now() + kRenewalInterval;
+  return activity_hooks_.list_tenants ? runtime_.get_next_tick(kRenewalInterval) : kNever;
 }
 
 Task<> RateLimitSession::run_writes() {
@@ -105,7 +116,7 @@ Task<> RateLimitSession::run_writes() {
     }
     if (can_skip_renewal(runtime_.now())) {
       check_lease(runtime_.now());
-      co_await signal_.wait_until(activity_hooks_.list_tenants ? runtime_.get_next_tick(kRenewalInterval) : kNever);
+      co_await signal_.wait_until(get_poll_time());
       continue;
     }
     TimePoint start_time = runtime_.now();

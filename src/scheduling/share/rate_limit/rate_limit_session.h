@@ -95,6 +95,7 @@ class RateLimitSession {
 
   void revoke_claims();
   bool can_skip_renewal(TimePoint now);
+  [[nodiscard]] TimePoint get_poll_time() const;
   Task<> run_writes();
   std::vector<TenantId> announce_claims();
   Task<std::vector<WriteClaims::Reply>> write_claims(std::vector<TenantId> tenants, bool list_peers);
