@@ -4,6 +4,7 @@
 #include <deque>
 #include <optional>
 
+#include "scheduling/share/rate_limit/rate_limit_client.h"
 #include "scheduling/share/share_cluster.h"
 
 namespace tierq::test {
@@ -108,6 +109,30 @@ TEST(BrokerTest, GatewaysLeaveASlowBroker) {
   cluster.get_process(share::kMajority).set_link_fault({.round_trip = 150ms});
   cluster.run_for(4s);
   EXPECT_LT(measure_period(cluster, 3s).waited_fraction, 0.2);
+}
+
+TEST(BrokerTest, ATenantOnAllBrokersIsServedAtLongRoundTrips) {
+  ShareCluster cluster({.gateway_count = 12}, {{.policy = {.reservation = 200, .limit = 200}, .load = 8}});
+  cluster.get_simulator().get_network().set_config({.latency = 50ms});
+  cluster.run_for(8s);
+  const TenantHistory& history = cluster.get_tenants()[0].history;
+  EXPECT_GT(history.sum_completions(0s, 8s), 0.8 * history.sum_arrivals());
+}
+
+// The first request runs for 8 s, and its price almost fills the shortest interval of the limit.
+TEST(BrokerTest, LongRequestsDoNotKeepTheTokensThatOtherGatewaysNeed) {
+  TestTenant tenant{.policy = {.limit = 200}, .load = 150};
+  tenant.is_on = [](std::size_t gateway, Duration time) { return time >= 2s && gateway == 1; };
+  ShareCluster cluster({.gateway_count = 12}, {tenant});
+  cluster.run_for(1s);
+  share::RateLimitClient client(1, cluster.get_maps(cluster.get_gateway_host(0)));
+  client.set_tenant(1, tenant.policy);
+  cluster.run_for(500ms);
+  share::RateLimitClient::PendingRequest request;
+  client.add_pending_request(1, 360 * cluster.get_map().disk_profile.get_unit_cost(), request);
+  cluster.run_for(8s);
+  const TenantHistory& history = cluster.get_tenants()[0].history;
+  EXPECT_GT(history.sum_completions(0s, cluster.now()), 0.95 * history.sum_arrivals());
 }
 
 TEST(BrokerTest, ALargeClusterServesItsTenantsAtRoundTripsNearASecond) {

@@ -15,7 +15,7 @@ constexpr Duration kMinSilenceTimeout = 30ms;
 // The longest that the demand of a running request waits for others to share its message.
 constexpr Duration kMaxBatchDelay = 25ms;
 
-// A prefetch is returned if the tenant has had no request for this long.
+// Tokens that were acquired early are returned if none of the tenant's requests has begun or ended for this long.
 constexpr Duration kPrefetchLifetime = 2 * kRenewalInterval;
 
 // A broker that is much slower than the other members for the first of these is avoided for one to two of the
@@ -102,7 +102,7 @@ void BrokerLink::end_session(TimePoint now) {
 void BrokerLink::set_demand(TenantId tenant, const TokenDemand& demand, TimePoint now) {
   Flow& flow = activate_flow(tenant, now);
   flow.demand = demand;
-  flow.demand_time = now;
+  flow.demand_expiry = now + kPrefetchLifetime + (4 * round_trip_time_);
   schedule_exchange(now + kRenewalInterval);
   schedule_demand(flow, now);
 }
@@ -169,8 +169,7 @@ bool BrokerLink::is_exhausted(TenantId tenant, TimePoint now) const {
 bool BrokerLink::update_report(Flow& flow, TimePoint now) {
   TokenFlow& report = flow.report;
   const Cost required_price = flow.get_required_price(now);
-  const bool may_prefetch = !flow.is_exhausted(now) && flow.demand_time > now - kPrefetchLifetime;
-  const Cost prefetch_price = may_prefetch ? flow.demand.prefetch_price : Cost{};
+  const Cost prefetch_price = flow.may_acquire_early(now) ? flow.demand.prefetch_price : Cost{};
   // Parts of a price at many gateways could fill the limit, and pay for no reply.
   const Cost kept_price =
       flow.get_balance() < flow.demand.first_price ? Cost{} : required_price + (prefetch_price * 3 / 2);
@@ -276,7 +275,6 @@ void BrokerLink::accept_outcome(std::uint32_t index, Result<ExchangeTokens::Repl
   const Call& call = calls_[index];
   if (reply.ok()) answered_time_ = std::max(answered_time_, call.send_time);
   if (index == kCallCount) return;
-  check_lease(now);
   answered_sequence_ = std::max(answered_sequence_, call.sequence);
   const bool is_lost =
       reply.ok() && (reply->incarnation == 0 || (incarnation_ != 0 && reply->incarnation != incarnation_));
@@ -295,8 +293,10 @@ void BrokerLink::accept_outcome(std::uint32_t index, Result<ExchangeTokens::Repl
 
   if (call.sequence < first_sequence_ || !reply.ok()) {
     // The next request repeats all that this one had.
-  } else if (is_lost) {
-    end_session(now);
+  } else if (is_lost || now >= session_expiry_) {
+    // The timer ends the session, because that may start calls.
+    session_expiry_ = due_time_ = now;
+    lease_expiry_ = TimePoint::min();
   } else if (reply->grants.size() == call.tenants.size()) {
     incarnation_ = reply->incarnation;
     acknowledged_sequence_ = std::max(acknowledged_sequence_, call.sequence);

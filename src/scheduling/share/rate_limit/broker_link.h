@@ -54,6 +54,7 @@ class BrokerLink {
     }
   }
 
+  [[nodiscard]] Duration get_round_trip_time() const { return round_trip_time_; }
   [[nodiscard]] bool has_lease(TimePoint now) const { return now < lease_expiry_; }
 
   // Replaces the tenant's demand. Tokens beyond it are returned.
@@ -82,7 +83,7 @@ class BrokerLink {
     TokenFlow report;
     Cost granted_total{};
     TokenDemand demand;
-    TimePoint demand_time;
+    TimePoint demand_expiry;  // Of the expected price and the prefetch.
     TimePoint sent_time;
     TimePoint exhaustion_time = TimePoint::min();
     std::uint64_t change_sequence = 0;  // The first request that has the latest change.
@@ -93,8 +94,11 @@ class BrokerLink {
     [[nodiscard]] bool is_exhausted(TimePoint now) const { return exhaustion_time > now - kRenewalInterval; }
 
     // At the limit, the tokens of a running request would be missing from the window for as long as it runs.
+    [[nodiscard]] bool may_acquire_early(TimePoint now) const {
+      return demand.is_under_limit && !is_exhausted(now) && now < demand_expiry;
+    }
     [[nodiscard]] Cost get_required_price(TimePoint now) const {
-      return demand.waiting_price + (demand.is_under_limit && !is_exhausted(now) ? demand.expected_price : Cost{});
+      return demand.waiting_price + (may_acquire_early(now) ? demand.expected_price : Cost{});
     }
   };
 

@@ -38,13 +38,10 @@ inline BrokerPlacement plan_brokers(const TenantPolicy& policy, const DiskProfil
   return {.broker_count = kGroupSize, .rotates = burst_units >= limit * to_seconds(qos::kProfileStep)};
 }
 
-// The slot of the first broker that `gateway` asks. The following slots are its successors.
+// The slot of the first broker that `gateway` asks in its `turn`. The following slots are its successors.
 inline std::size_t select_broker_slot(TenantId tenant, BrokerPlacement placement, GatewayId gateway,
-                                      std::uint32_t gateway_count, TimePoint now) {
-  if (placement.broker_count > 1) {
-    const auto turn = static_cast<std::uint64_t>(now.time_since_epoch() / (qos::kProfileStep / kGroupSize));
-    return ((mix_bits(gateway) % kGroupSize) + (placement.rotates ? turn : 0)) % kGroupSize;
-  }
+                                      std::uint32_t gateway_count, std::uint64_t turn) {
+  if (placement.broker_count > 1) return ((mix_bits(gateway) % kGroupSize) + turn) % kGroupSize;
   // One node can answer this many gateways. The counts divide each other, so a step moves few tenants.
   constexpr std::uint32_t kGatewayCountPerNode = 64;
   std::uint32_t node_count = 1;

@@ -1,5 +1,6 @@
 #include "scheduling/share/rate_limit/token_client.h"
 
+#include <algorithm>
 #include <cmath>
 #include <utility>
 
@@ -47,7 +48,7 @@ void TokenClient::remove_tenant(TenantId tenant) {
 // would only add to it.
 BrokerLink& TokenClient::select_link(TenantId tenant, Entry& entry, TimePoint now) {
   ClaimGroup& group = get_group(tenant);
-  const std::size_t first_slot = select_broker_slot(tenant, entry.brokers, gateway_, gateway_count_, now);
+  const std::size_t first_slot = select_broker_slot(tenant, entry.brokers, gateway_, gateway_count_, entry.turn);
   const auto get_link = [&](std::size_t rank) -> BrokerLink& {
     const std::size_t slot = (first_slot + rank) % kGroupSize;
     std::unique_ptr<BrokerLink>& link = group.links[slot];
@@ -68,6 +69,13 @@ BrokerLink& TokenClient::select_link(TenantId tenant, Entry& entry, TimePoint no
 void TokenClient::set_demand(TenantId tenant, TokenDemand demand) {
   const TimePoint now = runtime_.now();
   Entry& entry = entries_.at(tenant);
+  // A turn lasts many round trips, and until a reply has been paid for, because the next one starts without tokens.
+  if (entry.brokers.rotates && entry.spend_time > entry.turn_start &&
+      entry.turn_start <
+          now - std::max<Duration>(qos::kProfileStep / kGroupSize, 16 * entry.link->get_round_trip_time())) {
+    ++entry.turn;
+    entry.turn_start = now;
+  }
   if (entry.link == nullptr || demand.waiting_price + demand.expected_price > Cost{}) {
     BrokerLink* previous_link = std::exchange(entry.link, &select_link(tenant, entry, now));
     if (previous_link != nullptr && previous_link != entry.link) previous_link->return_tokens(tenant, now);

@@ -49,7 +49,9 @@ class TokenClient {
     BrokerPlacement brokers;
     BrokerLink* link = nullptr;  // Has the demand.
     double spending_rate = 0;    // A moving average at `spend_time`, in nanoseconds of price per second.
-    TimePoint spend_time;
+    TimePoint spend_time = TimePoint::min();
+    std::uint64_t turn = 0;  // See `BrokerPlacement::rotates`.
+    TimePoint turn_start = TimePoint::min();
 
     [[nodiscard]] double get_spending_rate(TimePoint now) const;
   };
