@@ -8,7 +8,6 @@
 #include <thread>
 
 #include "base/check.h"
-#include "base/prefetch.h"
 #include "runtime/real/boot_clock.h"
 
 namespace tierq {
@@ -122,8 +121,6 @@ void EventLoop::run_pass() {
   }
   for (int index = 0; index < event_count; ++index) {
     const epoll_event event = events_[index];
-    if (index == 0) prefetch_bytes(find_source(event.data.u64), 448);
-    if (index + 1 < event_count) prefetch_bytes(find_source(events_[index + 1].data.u64), 448);
     if (event.data.u64 == kTimerKey) {
       input_time = std::max(input_time, std::exchange(armed_expiry_, kNever));
     } else if (EventSource* source = find_source(event.data.u64)) {

@@ -9,7 +9,6 @@
 
 #include <boost/endian/buffers.hpp>
 
-#include "base/prefetch.h"
 #include "runtime/real/boot_clock.h"
 #include "runtime/tcp/round_trip_time.h"
 #include "runtime/tls/tls_stream.h"
@@ -118,7 +117,6 @@ bool TcpConnection::admit_frame(std::size_t frame_size) {
 
 void TcpConnection::send_frame(std::string_view frame) {
   if (!admit_frame(frame.size())) return;
-  if (tls_ && plaintext_.empty()) { prefetch_bytes(tls_.get(), 384 + 1152); prefetch_bytes(output_.data(), 256); }
   Bytes& buffer = tls_ ? plaintext_ : output_;
   append_header(buffer, frame.size());
   buffer.append(frame);
@@ -328,8 +326,6 @@ void TcpConnection::handle_events(std::uint32_t events) {
   if ((events & EPOLLOUT) != 0) request_flush();
   if (events == EPOLLOUT) return;
   if (side_ == Side::kServer) is_send_due_ = true;
-  prefetch_bytes(handler_, 384);
-  if (tls_) { prefetch_bytes(tls_.get(), 384); prefetch_bytes((char*)tls_.get() + sizeof(TlsStream) - 1216, 1216); }
   auto& buffer = *network_.receive_buffer_;
   const std::size_t missing_size = get_required_size(partial_frame_) - partial_frame_.size();
   const std::size_t read_size = read_limit_ ? std::min(buffer.size(), missing_size + *read_limit_) : buffer.size();
