@@ -1,5 +1,7 @@
 # AES-GCM with VAES
 
+*The provider was replaced by [2380](2380-tls-records-without-libssl.md), which calls the same library.*
+
 ## Problem
 
 Debian 12 has OpenSSL 3.0, whose AES-GCM uses registers of 128 bits. It encrypts 2.7 GB/s on an EPYC that has VAES and
