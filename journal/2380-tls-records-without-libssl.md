@@ -22,7 +22,7 @@ OpenSSL still verifies certificates, agrees on the secrets and derives the keys.
 - The handshake runs in `SSL_do_handshake` without read-ahead, so OpenSSL never holds a later record. Its session is then freed.
 - A record is decrypted from the receive buffer into the caller's, and encrypted in place in the output. Only a record that is split over two reads, or that
   does not fit the caller's buffer, is copied.
-- The cipher library now also serves CPUs with AVX2 alone, because the gain no longer depends on wide registers. That path was not run.
+- The cipher library now also serves CPUs with AVX2 alone, because the gain no longer depends on wide registers. The tests pass on that path under Valgrind, which hides AVX-512.
 
 ## Gain
 Real sockets, both ends on one thread, two alternating runs of `real_runtime_benchmark`, in µs:

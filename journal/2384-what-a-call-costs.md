@@ -34,7 +34,7 @@ With all other changes of this release, HTTPS with all traffic encrypted cost 0,
 | Attempt | Result |
 |---|---|
 | A timer heap with four children per entry (6568a7fc), or eight | `restore_heap` had 3.5% and 2.0% of the samples of an overloaded gateway's core, against 2.1%. |
-| Prefetching a connection and its TLS keys before `recv` (f22eb75f) | Gateways -7 to +5%, nodes nothing: about 1% in all. |
+| Prefetching a connection and its TLS keys before `recv` (f22eb75f) | Gateways -10 to +5%, nodes nothing: about 1% in all. |
 | Sleeping for a batch only from a higher event rate | For random arrivals, the present threshold should add up to 45% of wake-ups in a narrow band. The change added 3-15% of them, and 2-5% of CPU time, presumably because events come in bursts. |
 | `SCHED_BATCH` for a node's worker threads | Within 3% in five of six pairs. |
 | Arming the timerfd less often | Not built: it has 0.4% of the samples. |
@@ -49,7 +49,7 @@ System calls per request, with 12 nodes, 8 gateways, 1,260 requests/s and 10 pac
 | Gateways | 10.2 | 9.9 | 1.5 | 0.4 | |
 | Nodes | 9.6 | 9.2 | 2.6 | 0.6 | 2.0 |
 
-A message takes one system call at each end, and none of them fails. `send`, with the receiver's TCP input, has 32% of a gateway and 19% of a node, and `recv` 9% and 6%.
+A message takes one system call at each end. `send`, with the receiver's TCP input, has 32% of a gateway and 19% of a node, and `recv` 9% and 6%.
 No function of the runtime has more than 2% of either, and the entry into the kernel has under 1%, which bounds what io_uring's batches could save.
 
 The same call costs 25 µs at both ends in a loop over 600 connections, and about 130 µs as a share of the sparse load, with the node's work. I had blamed the wake-ups, but runs with 10 and with 22 of them per
