@@ -6,7 +6,7 @@
 
 #include "control/client/clock_monitor.h"
 #include "control/client/cluster_access.h"
-#include "control/client/late_node_table.h"
+#include "control/client/node_delay_table.h"
 #include "control/client/node_wall_clock.h"
 #include "control/client/retry_budget.h"
 #include "control/placement/cluster_map.h"
@@ -93,7 +93,7 @@ class MapClient {
   [[nodiscard]] rpc::Client& get_client() const { return client_; }
   NodeWallClock& get_node_wall_clock() { return node_wall_clock_; }
   RetryBudget& get_retry_budget() { return retry_budget_; }
-  LateNodeTable& get_late_nodes() { return late_nodes_; }
+  NodeDelayTable& get_node_delays() { return node_delays_; }
   [[nodiscard]] ControllerLink& get_controller_link() const;
 
   // Starts an exchange with `node` after which both have the newer of their two maps. Returns at once, and does
@@ -118,7 +118,7 @@ class MapClient {
   ClusterMap map_;
   MapChanges changes_;
   RetryBudget retry_budget_;
-  LateNodeTable late_nodes_;
+  NodeDelayTable node_delays_{client_.get_runtime()};
   ClockMonitor clock_monitor_;
   NodeWallClock node_wall_clock_;
   TimePoint stall_time_ = TimePoint::min();

@@ -129,12 +129,20 @@ Task<absl::btree_set<DiskId>> LossDetector::probe_holders(TimePoint deadline) {
   co_return disks;
 }
 
+// The answers to another check would be hardly any newer if the last one was slow and has just ended.
+bool LossDetector::is_check_recent() const {
+  const Duration age = runtime_.now() - check_time_;
+  const bool has_just_ended = age <= std::min(check_duration_ + (check_duration_ / kSilenceDivisor), kMaxLateNodeDelay);
+  return has_just_ended ? !maps_.has_stalled_since(check_time_) : is_count_recent(maps_, check_time_);
+}
+
 Task<GroupSet> LossDetector::take_suspect_groups(TimePoint deadline) {
   const TimePoint start_time = runtime_.now();
   GroupSet suspects;
-  if (is_count_recent(maps_, check_time_) && !has_unchecked_holders_ && !has_known_fault()) co_return suspects;
+  if (is_check_recent() && !has_unchecked_holders_ && !has_known_fault()) co_return suspects;
   const absl::btree_set<DiskId> working_disks = co_await probe_holders(deadline);
   check_time_ = start_time;
+  check_duration_ = runtime_.now() - start_time;
   has_unchecked_holders_ = false;
   const auto is_working = [&](const Holder& holder) { return working_disks.contains(holder.disk); };
   for (const auto& [group, entry] : groups_) {

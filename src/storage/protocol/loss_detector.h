@@ -41,7 +41,8 @@ class LossDetector {
   void add_unknown_holders(Epoch epoch);
 
   // Yields the groups that have changed, or in which a holder is silent, has failed, restarted or been emptied, and
-  // forgets their holders. Sends nothing if the last check is at most `kMaxCountAge` old and no fault is known.
+  // forgets their holders. Sends nothing if the last check is at most `kMaxCountAge` old or has just ended, and no
+  // fault is known.
   Task<GroupSet> take_suspect_groups(TimePoint deadline);
 
  private:
@@ -61,6 +62,7 @@ class LossDetector {
 
   [[nodiscard]] bool has_changed(GroupId group, const GroupHolders& entry) const;
   [[nodiscard]] bool has_known_fault() const;
+  [[nodiscard]] bool is_check_recent() const;
   Task<Replies> probe_nodes(absl::btree_set<NodeId> nodes, TimePoint deadline);
 
   // Yields the working disks of the holders' nodes. The map is then at least as new as those nodes' maps.
@@ -68,7 +70,8 @@ class LossDetector {
 
   MapClient& maps_;
   Runtime& runtime_;
-  TimePoint check_time_;
+  TimePoint check_time_;  // When the last check began.
+  Duration check_duration_{};
   bool has_unchecked_holders_ = false;
   absl::btree_map<GroupId, GroupHolders> groups_;
 };

@@ -26,8 +26,18 @@ inline bool check_node_responsive(MapClient& maps, NodeId node, Duration min_tim
       {maps.get_retry_budget().extend_timeout(get_suspect_timeout(maps)), 2 * peer.get_transfer_time(), min_timeout}));
 }
 
+// Whether lookups avoid `node`, and its delay is as long as a silent node's.
 inline bool is_node_late(MapClient& maps, NodeId node) {
-  return maps.get_late_nodes().is_late(node, maps.get_client().get_runtime().get_recent_time());
+  const NodeDelayTable& delays = maps.get_node_delays();
+  return delays.is_avoided(node) && delays.get_delay(node) >= get_suspect_timeout(maps);
+}
+
+// When to begin checking the node of an I/O that should take `duration`. On slow disks, most I/Os would otherwise cost
+// a ping.
+inline Duration get_first_check_delay(const MapClient& maps, Duration duration) {
+  constexpr int kMaxIoCount = 8;
+  return std::max(get_health_check_interval(maps),
+                  std::min(duration * 3 / 2, kMaxIoCount * maps.get_map().disk_profile.io_time));
 }
 
 // A late node whose socket is full gets no more than it must, since its queue would grow without a bound.

@@ -15,20 +15,22 @@
 namespace tierq {
 namespace {
 
-// The other four members are asked if one of the first five answers this much later than the fastest, or takes twice
-// as long. A delay that all five share means overload, which more messages would deepen.
+// A member is replaced if it answers this much later than the fastest, or takes twice as long. A delay that all share
+// means overload, which more messages would deepen.
 constexpr Duration kMinWidenDelay = 3ms;
 
-// A member is late once it has taken this many times as long as all that have answered, and the suspect timeout. It
-// stays so for that many suspect timeouts, so that few lookups wait to find out whether it still is.
+// That needs no retry budget once it has taken this many times as long as all that have answered, and the suspect
+// timeout.
 constexpr int kLateFactor = 4;
-constexpr int kLateLifetimeFactor = 50;
-
-// A distant member's reply may take this many round trips if TCP retransmits a segment in each direction.
-constexpr int kLateRoundTripCount = 8;
 
 // An attempt is repeated after this long, because a frame may have been lost with its connection.
 constexpr Duration kAttemptTimeout = 500ms;
+
+constexpr Duration kProbeTimeout = 2s;
+
+Task<Status> send_probe(rpc::Peer& peer) {
+  co_return (co_await rpc::call(peer, ProbeDisks{}, peer.get_client().get_runtime().now() + kProbeTimeout)).status();
+}
 
 // One attempt to read a record, in one group epoch. Members are identified by shard index.
 class LookupRound {
@@ -60,7 +62,9 @@ class LookupRound {
 
     TimePoint end_time = deadline;
     while (!is_complete()) {
+      if (needs_more_waits()) ask_for_waits();
       if (needs_more_members()) ask_members(get_required_count());
+      if (is_complete()) break;
       // A member with another group epoch may vote once the maps agree, while an outstanding one may be dead.
       if (synchronize_maps())
         end_time = std::min(end_time, runtime_.now() + std::max(get_widen_delay(), runtime_.now() - start));
@@ -72,7 +76,11 @@ class LookupRound {
         continue;
       if (!can_widen || runtime_.now() >= end_time) break;
       if (may_widen(start)) {
-        ask_members(kGroupSize, /*include_unusable=*/true);
+        // The first time, each outstanding member gets one replacement.
+        const std::size_t count = get_expected_count() + calls_.get_outstanding_count();
+        const bool asks_all = std::exchange(has_replaced_members_, true) || !is_waiting;
+        ask_members(asks_all ? kGroupSize : std::min(count, kGroupSize), /*include_unusable=*/true);
+        next_check_time_ = runtime_.now() + std::max(get_widen_delay(), second_round_trip_);
       } else {
         next_check_time_ = runtime_.now() + get_health_check_interval(maps_);
       }
@@ -80,6 +88,7 @@ class LookupRound {
     synchronize_maps();
     is_finished_ = true;
     record_round_trip(start);
+    record_delays();
 
     if (reply_count_ < get_min_reply_count()) {
       has_timed_out_ = runtime_.now() >= deadline;
@@ -131,6 +140,8 @@ class LookupRound {
     }
     if (reply_count_++ == 0) first_reply_time_ = runtime_.now();
     last_reply_time_ = runtime_.get_recent_time();
+    round_trips_[index] = last_reply_time_ - send_times_[index];
+    if (reply_count_ == 2) second_round_trip_ = round_trips_[index];
     maps_.record_node_time(nodes_[index], reply->node_time);
     if (const std::optional<Duration> wall_time = reply->wall_time)
       maps_.get_node_wall_clock().record_sample(nodes_[index], *wall_time, creation_time_, last_reply_time_);
@@ -153,7 +164,7 @@ class LookupRound {
     // A quorum lacks a confirmed record if it was rolled back and has caught up without the holders.
     if (get_newest().is_confirmed && confirmed_index_ != newest_index_) confirmed_index_.reset();
     if (reply_count_ == 1 || calls_.get_outstanding_count() == 0 || is_complete() || needs_more_members() ||
-        (!is_lingering_ && can_finish()))
+        needs_more_waits() || (!is_lingering_ && can_finish()))
       signal_.notify();
   }
 
@@ -254,26 +265,81 @@ class LookupRound {
            (newest_index_ != *confirmed_index_ || highest_claim_ > get_newest().get_rank().position.base);
   }
 
-  // Asks members in shard order, so that the first five include all copies of a small object. Late ones go last.
+  // Asks members until `target_count` have answered or are outstanding. It prefers the shard order, so that the first
+  // five include all copies of a small object, and takes avoided members last.
   void ask_members(std::size_t target_count, bool include_unusable = false) {
     is_widened_ = is_widened_ || target_count == kGroupSize;
     if (asked_.any() && is_map_changed()) return;
-    for (std::uint32_t step = 0; step < 2 * kGroupSize && reply_count_ + calls_.get_outstanding_count() < target_count;
-         ++step) {
-      const std::uint32_t index = step % kGroupSize;
-      const DiskId disk = location_.get_member(maps_.get_map(), index);
-      if (asked_[index] || is_node_late(maps_, disk.node) != (step >= kGroupSize) ||
-          (!include_unusable && !check_disk_usable(maps_, disk)))
-        continue;
-      asked_.set(index);
-      nodes_[index] = disk.node;
-      trusted_[index] = maps_.trusts_lease(disk.node);
-      request_.notice = index < options_.notified_count ? options_.notice : IoNotice{};
-      calls_.start_call(index, maps_.get_node_peer(disk.node), request_);
-      // A new member may not vote yet, and its refusal would cost a second round trip.
-      if (maps_.get_map().groups[location_.get_group(maps_.get_map())].has_backfill(location_.get_slot(index)))
-        ++target_count;
+    ask_preferred_members(target_count);
+    while (get_expected_count() < target_count) {
+      const std::optional<std::uint32_t> index = find_fastest_unasked_member(include_unusable);
+      if (!index) break;
+      if (!ask_member(*index)) ++target_count;
     }
+  }
+
+  // The same without avoided members, which are only probed.
+  void ask_preferred_members(std::size_t& target_count) {
+    NodeDelayTable& delays = maps_.get_node_delays();
+    for (std::uint32_t index = 0; index < kGroupSize && get_expected_count() < target_count; ++index) {
+      const DiskId disk = location_.get_member(maps_.get_map(), index);
+      if (asked_[index]) continue;
+      if (delays.is_probe_due(disk.node) && maps_.get_map().nodes[disk.node].up)
+        delays.start_probe(disk.node, send_probe(maps_.get_node_peer(disk.node)));
+      if (!delays.is_avoided(disk.node) && check_disk_usable(maps_, disk) && !ask_member(index)) ++target_count;
+    }
+  }
+
+  void ask_for_waits() {
+    has_asked_for_waits_ = true;
+    std::size_t target_count = get_stripe_member_count();
+    if (!is_map_changed()) ask_preferred_members(target_count);
+  }
+
+  [[nodiscard]] std::optional<std::uint32_t> find_fastest_unasked_member(bool include_unusable) const {
+    std::optional<std::uint32_t> best_index;
+    std::pair<bool, Duration> best_rank;
+    for (std::uint32_t index = 0; index < kGroupSize; ++index) {
+      if (asked_[index]) continue;
+      const DiskId disk = location_.get_member(maps_.get_map(), index);
+      const std::pair rank(!check_disk_usable(maps_, disk), maps_.get_node_delays().get_delay(disk.node));
+      if ((rank.first && !include_unusable) || (best_index && rank >= best_rank)) continue;
+      best_index = index;
+      best_rank = rank;
+    }
+    return best_index;
+  }
+
+  // Returns false if the member is new. It may not vote yet, and its refusal would cost a second round trip.
+  bool ask_member(std::uint32_t index) {
+    const NodeId node = location_.get_member(maps_.get_map(), index).node;
+    asked_.set(index);
+    nodes_[index] = node;
+    send_times_[index] = runtime_.get_recent_time();
+    trusted_[index] = maps_.trusts_lease(node);
+    request_.notice = index < options_.notified_count ? options_.notice : IoNotice{};
+    calls_.start_call(index, maps_.get_node_peer(node), request_);
+    return !maps_.get_map().groups[location_.get_group(maps_.get_map())].has_backfill(location_.get_slot(index));
+  }
+
+  [[nodiscard]] std::size_t get_expected_count() const { return reply_count_ + calls_.get_outstanding_count(); }
+
+  // A reply to a fence or a verification also waits for the member's storage.
+  void record_delays() {
+    if (reply_count_ < 2 || request_.fence || request_.verify) return;
+    NodeDelayTable& delays = maps_.get_node_delays();
+    const TimePoint now = runtime_.get_recent_time();
+    Duration wait_sum{};
+    for (std::size_t index = 0; index < kGroupSize; ++index) {
+      if (const std::optional<ShardStatus>& shard = shards_[index]) {
+        delays.record_delay(nodes_[index], round_trips_[index] - second_round_trip_);
+        wait_sum += shard->wait;
+      } else if (asked_[index] && !answered_[index]) {
+        delays.record_missing_reply(nodes_[index], now - send_times_[index] - second_round_trip_);
+      }
+    }
+    if (options_.goal == LookupGoal::kShardLoad || options_.goal == LookupGoal::kVersion)
+      delays.record_lookup(second_round_trip_, wait_sum / static_cast<int>(reply_count_));
   }
 
   // Returns true if a member has newly reported another group epoch.
@@ -302,19 +368,22 @@ class LookupRound {
   }
 
   [[nodiscard]] std::size_t get_initial_count() const {
-    const bool is_striped_write = options_.notice.write_cost > Cost{} && options_.notified_count == kGroupSize;
-    if (request_.verify || request_.fence || (is_striped_write && options_.expect_waits)) return kGroupSize;
-    const std::size_t quorum = maps_.trusts_leases() ? kReadQuorum : kCommitQuorum;
-    const bool reads_stripe = options_.goal == LookupGoal::kShardLoad && !options_.expect_small;
-    return reads_stripe ? std::max(quorum, get_stripe_member_count()) : quorum;
+    if (request_.verify || request_.fence) return kGroupSize;
+    return maps_.trusts_leases() ? kReadQuorum : kCommitQuorum;
+  }
+
+  // Whether the lookup is for a stripe, and has not asked the members beyond its quorum for their disks' waits yet.
+  [[nodiscard]] bool needs_more_waits() const {
+    if (has_asked_for_waits_) return false;
+    if (options_.goal == LookupGoal::kShardLoad)
+      return !options_.expect_small || (needs_shard_load() && !get_newest().layout.is_small());
+    return options_.notice.write_cost > Cost{} && options_.notified_count == kGroupSize && options_.expect_waits;
   }
 
   [[nodiscard]] std::size_t get_required_count() const {
-    const bool is_short = reply_count_ + calls_.get_outstanding_count() < kReadQuorum;
     const std::size_t quorum = get_required_vote_count();
     const bool is_disputed = reply_count_ >= quorum && !confirmed_index_;
-    if (is_short || is_disputed || may_miss_commit()) return kGroupSize;
-    return needs_shard_load() && !get_newest().layout.is_small() ? std::max(quorum, get_stripe_member_count()) : quorum;
+    return get_expected_count() < kReadQuorum || is_disputed || may_miss_commit() ? kGroupSize : quorum;
   }
 
   [[nodiscard]] std::size_t get_required_vote_count() const {
@@ -326,9 +395,7 @@ class LookupRound {
     return std::max(get_min_reply_count(), has_last_vote ? quorum - 1 : quorum);
   }
 
-  [[nodiscard]] bool needs_more_members() const {
-    return !is_widened_ && reply_count_ + calls_.get_outstanding_count() < get_required_count();
-  }
+  [[nodiscard]] bool needs_more_members() const { return !is_widened_ && get_expected_count() < get_required_count(); }
 
   // True if no further reply can improve the result.
   [[nodiscard]] bool is_complete() const {
@@ -339,11 +406,9 @@ class LookupRound {
     if (request_.verify) return calls_.get_outstanding_count() == 0;
     if (!needs_shard_load()) return true;
     const Layout& layout = candidates_[*confirmed_index_].record.layout;
-    if (!layout.is_small() && needs_more_members()) return false;
-    for (std::size_t index = 0; index < layout.get_shard_count(); ++index) {
-      if (asked_[index] && !shards_[index]) return calls_.get_outstanding_count() == 0;
-    }
-    return true;
+    if (needs_more_waits()) return false;
+    const std::bitset<kGroupSize> holders((1U << layout.get_shard_count()) - 1);
+    return (asked_ & ~answered_ & holders).none();
   }
 
   // True if the replies so far suffice, though more would help.
@@ -363,40 +428,22 @@ class LookupRound {
                                           : first_reply_time_ + std::max(get_widen_delay(), first_reply_time_ - start));
   }
 
-  // Members that are merely slow are replaced only within the retry budget, unless they are late.
+  // Members that are merely slow are replaced only within the retry budget, unless they are much later than all others.
   bool may_widen(TimePoint start) {
+    const std::bitset<kGroupSize> awaited = asked_ & ~answered_;
     for (std::size_t index = 0; index < kGroupSize; ++index) {
-      if (asked_[index] && !answered_[index] && !check_node_responsive(maps_, nodes_[index])) return true;
+      if (awaited[index] && !check_node_responsive(maps_, nodes_[index])) return true;
     }
-    return calls_.get_outstanding_count() == 0 || maps_.get_retry_budget().try_spend() || mark_late_members(start);
-  }
-
-  // Whether `delay` is explained by a round trip that more than a third of the nodes share, as at a remote site. Too
-  // many members have it for lookups to avoid it, and avoiding some of those nodes would leave their disks idle.
-  [[nodiscard]] bool is_delay_shared(NodeId node, Duration delay) const {
-    const Duration round_trip_time = maps_.get_node_peer(node).get_round_trip_time();
-    if (delay >= kLateRoundTripCount * round_trip_time) return false;
-    const std::vector<NodeInfo>& nodes = maps_.get_map().nodes;
-    std::size_t distant_count = 0;
-    for (std::size_t id = 0; id < nodes.size(); ++id) {
-      if (nodes[id].up && 2 * maps_.get_node_peer(static_cast<NodeId>(id)).get_round_trip_time() >= round_trip_time)
-        ++distant_count;
-    }
-    return 3 * distant_count > nodes.size();
-  }
-
-  // Returns true if an outstanding member is late. One prompt member, which may share this machine, shows nothing.
-  bool mark_late_members(TimePoint start) {
-    const TimePoint now = runtime_.now();
-    const Duration timeout = get_suspect_timeout(maps_);
-    if (reply_count_ < 2 || now - start < std::max(timeout, kLateFactor * (last_reply_time_ - start))) return false;
-    bool has_late_member = false;
-    for (std::size_t index = 0; index < kGroupSize; ++index) {
-      if (!asked_[index] || answered_[index] || is_delay_shared(nodes_[index], now - start)) continue;
-      has_late_member |= maps_.get_late_nodes().try_mark_late(nodes_[index], maps_.get_map().nodes.size(), now,
-                                                              kLateLifetimeFactor * timeout);
-    }
-    return has_late_member;
+    if (awaited.none()) return true;
+    const Duration duration = runtime_.now() - start;
+    const std::optional<std::uint32_t> next_index = find_fastest_unasked_member(/*include_unusable=*/false);
+    if (next_index &&
+        maps_.get_node_delays().get_delay(location_.get_member(maps_.get_map(), *next_index).node) >= duration)
+      return false;
+    // One prompt member, which may share this machine, shows nothing.
+    return maps_.get_retry_budget().try_spend() ||
+           (reply_count_ >= 2 &&
+            duration >= std::max(get_suspect_timeout(maps_), kLateFactor * (last_reply_time_ - start)));
   }
 
   // How long to wait for the slowest members. One that answers later than an I/O takes is a poor choice for a read.
@@ -463,10 +510,15 @@ class LookupRound {
   std::bitset<kGroupSize> mismatched_;
   std::bitset<kGroupSize> members_without_space_;
   bool is_widened_ = false;
+  bool has_asked_for_waits_ = false;
+  bool has_replaced_members_ = false;
   bool is_lingering_ = false;
   bool is_finished_ = false;
   bool has_timed_out_ = false;
   std::array<NodeId, kGroupSize> nodes_{};
+  std::array<TimePoint, kGroupSize> send_times_{};
+  std::array<Duration, kGroupSize> round_trips_{};
+  Duration second_round_trip_{};  // Of the second reply to arrive.
   std::array<std::optional<ShardStatus>, kGroupSize> shards_;
   CpuDelay cpu_delay_;
   std::size_t reply_count_ = 0;

@@ -142,6 +142,7 @@ class ReadRound {
     ShardHolder holder;
     State state = State::kUnused;
     TimePoint start_time;
+    TimePoint first_check_time;
     TimePoint overdue_time = kNever;
     int mismatch_count = 0;
   };
@@ -179,7 +180,8 @@ class ReadRound {
       if (context_.ticket != nullptr)
         read.overdue_time =
             now + peer.get_round_trip_time() + kOverdueFactor * (read.holder.wait + cost_) + kOverdueSlack;
-      check_time = std::min({check_time, read.overdue_time, now + get_health_check_interval(maps_)});
+      read.first_check_time = now + get_first_check_delay(maps_, read.holder.wait + cost_);
+      check_time = std::min({check_time, read.overdue_time, read.first_check_time});
       ReadShard request{stripe_.get_shard_id(shard_index), disk.index,
                         context_.make_tags(read.holder.prefetch_id == kNoPrefetch ? std::optional(disk) : std::nullopt,
                                            modeled_size_, cost_, now)};
@@ -236,7 +238,9 @@ class ReadRound {
       if (read.state != State::kActive && read.state != State::kOverdue) continue;
       // The disks may have become congested since the read started.
       read.overdue_time = std::max(read.overdue_time, read.start_time + context_.get_min_hedge_delay());
-      if (!check_node_responsive(maps_, node, maps_.get_map().nodes[node].up ? min_silence_ : Duration::zero())) {
+      const bool is_up = maps_.get_map().nodes[node].up;
+      if ((!is_up || now >= std::min(read.first_check_time, read.overdue_time)) &&
+          !check_node_responsive(maps_, node, is_up ? min_silence_ : Duration::zero())) {
         read.state = State::kAbandoned;
       } else if (read.overdue_time > now) {
         check_time = std::min(check_time, read.overdue_time);

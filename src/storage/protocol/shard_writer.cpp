@@ -66,7 +66,9 @@ class WriteRound {
         writes_.size() <= required_count_ && context_.ticket != nullptr && context_.ticket->is_reserved();
 
     Backoff backoff(runtime_, context_.deadline);
-    TimePoint check_time = start_time_ + get_health_check_interval(maps_);
+    Duration max_wait{};
+    for (const Write& write : writes_) max_wait = std::max(max_wait, get_wait(write.location.disk));
+    TimePoint check_time = start_time_ + get_first_check_delay(maps_, max_wait + cost_);
     TimePoint overdue_time = durable_.any() ? start_time_ + kRestorationOverdueDelay : kNever;
     while (durable_.count() < required_count_ || get_spread({State::kDurable}).get_deficit() > 0) {
       auto outcome = calls_.take_outcome();

@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "scheduling/scenarios/simulated_run.h"
@@ -52,12 +51,7 @@ round_trip = "80ms"
 
 TEST(SlowLink, DisksStayBusyIfHalfOfTheNodesAreDistant) { EXPECT_GT(measure_disk_share(6), 0.81); }
 
-// Up to a third of the nodes count as late, and reads avoid their disks.
-TEST(KnownIssueSlowLink, DisksStayBusyIfAThirdOfTheNodesAreDistant) {
-  const double disk_share = measure_disk_share(4);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(disk_share, 0.9), "disk_share");
-  EXPECT_GT(disk_share, 0.7);
-}
+TEST(SlowLink, DisksStayBusyIfAThirdOfTheNodesAreDistant) { EXPECT_GT(measure_disk_share(4), 0.9); }
 
 // Each gateway sends too few writes to learn of the slow disks from its own overdue ones.
 TEST(SlowDisks, WritesMoveToSubstitutesAtOnceAndAreNotDuplicated) {
