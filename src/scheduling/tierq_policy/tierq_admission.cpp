@@ -19,6 +19,13 @@ namespace {
 constexpr std::size_t kHeldCountPerDisk = 10;
 constexpr std::size_t kMinHeldCount = 6144;
 
+// A slow network may limit a gateway to this many I/O units in flight.
+constexpr int kMinLinkUnitCount = 64;
+
+// A new request waits at most this long for room on a saturated network, and a refused one at most this long to retry.
+constexpr Duration kMaxLinkWait = 1s;
+constexpr Duration kMaxLinkRetryDelay = 5s;
+
 constexpr int kCpuWaitSmoothing = 16;
 
 // Without a newer receipt, the disks are unreachable rather than busy.
@@ -31,9 +38,9 @@ Status make_unknown_tenant_status(TenantId tenant) {
   return absl::PermissionDeniedError(fmt::format("tenant {} does not exist", tenant));
 }
 
-Status make_throttled_status(TenantId tenant, std::string_view cause, Duration retry_delay) {
+Status make_throttled_status(TenantId tenant, std::string_view cause, Duration retry_delay, Duration max_delay = 1s) {
   return make_busy_status(fmt::format("tenant {} is throttled: {}", tenant, cause),
-                          std::clamp<Duration>(retry_delay, share::kRetryDelay, 1s));
+                          std::clamp<Duration>(retry_delay, share::kRetryDelay, max_delay));
 }
 
 }  // namespace
@@ -97,7 +104,8 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
         !is_reserved() || (now() >= request_deadline && link_.get_client().get_flow_status(tenant).is_backlogged);
     const bool is_deferred = is_over_reservation && admission_.congestion_time_ >= release_time;
     const bool is_released_late = release_time - arrival_time_ > expiry - release_time;
-    return (is_deferred || is_released_late) && admission_.receipt_time_ > now() - kMaxReceiptAge;
+    return (is_deferred || is_released_late || admission_.get_reply_delay() > Duration::zero()) &&
+           admission_.receipt_time_ > now() - kMaxReceiptAge;
   }
 
   [[nodiscard]] Duration get_min_hedge_delay() const override {
@@ -124,11 +132,12 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
       record_wait(WaitCause::kLimit, start_time);
       if (state == State::kFinished) co_return make_unknown_tenant_status(tenant);
     }
+    // On a saturated network, every lookup would pass for a stall.
+    if (state == State::kActive && admission_.link_window_.is_bounded()) co_return absl::OkStatus();
     if (admission_.window_.try_resume(*this, now())) co_return absl::OkStatus();
     admission_.dequeue_operations(link_);
     if (state == State::kResuming && admission_.get_queued_count() > admission_.get_queue_bound()) {
-      co_return make_throttled_status(tenant, "the disks are working off a stall",
-                                      admission_.window_.get_latency().mean);
+      co_return admission_.make_excess_status(tenant);
     }
     while (state == State::kResuming) {
       if (!co_await signal.wait_until(deadline))
@@ -204,6 +213,7 @@ TierqAdmission::TierqAdmission(MapClient& maps, Runtime& runtime)
       profile_(maps.get_map().disk_profile),
       id_(runtime.get_random().draw_bits() | 1U),
       window_(profile_.get_unit_cost()),
+      link_window_(qos::get_latency_allowance(profile_.io_time), kMinLinkUnitCount * profile_.get_unit_cost()),
       limit_shares_(id_, maps) {
   for (const GroupId group : share::select_claim_groups(maps.get_map())) {
     const std::size_t index = links_.size();
@@ -288,6 +298,21 @@ void TierqAdmission::set_policy_version(std::uint64_t version) {
   limit_shares_.set_policy_version(version);
 }
 
+void TierqAdmission::record_lookup(Duration duration) {
+  const TimePoint now = runtime_.get_recent_time();
+  const bool was_bounded = link_window_.is_bounded();
+  link_window_.record_lookup(duration, window_.get_in_flight(), now);
+  if (was_bounded) resume_operations(now);
+}
+
+// Refusals and retries cross the saturated link too, so the retry delay grows with the saturation's duration.
+Status TierqAdmission::make_excess_status(TenantId tenant) const {
+  if (!link_window_.is_bounded())
+    return make_throttled_status(tenant, "the disks are working off a stall", window_.get_latency().mean);
+  return make_throttled_status(tenant, "the gateway's network is saturated",
+                               runtime_.now() - link_window_.get_bound_time(), kMaxLinkRetryDelay);
+}
+
 bool TierqAdmission::expects_priority(TenantId tenant) const {
   return tenants_.contains(tenant) && get_client(tenant).is_congested() &&
          get_client(tenant).get_flow_status(tenant).is_under_reservation;
@@ -319,9 +344,12 @@ std::size_t TierqAdmission::get_held_bound() const {
   return std::max(kHeldCountPerDisk * window_.cluster.disk_count, kMinHeldCount) / window_.cluster.client_count;
 }
 
-// Releases with priority ignore the window, and after a stall all tenants have saved for some.
-bool TierqAdmission::has_excess_in_flight() const {
+// Releases with priority ignore the window, and after a stall all tenants have saved for some. `price` is that of the
+// request which has just been released.
+bool TierqAdmission::has_excess_in_flight(Cost price) const {
   const Cost in_flight = window_.get_in_flight();
+  if (link_window_.is_bounded() && (window_.get_resuming_count() > 0 || !link_window_.has_room(in_flight - price)))
+    return true;
   return in_flight > std::max(window_.get_size(), window_.get_base_window()) * 3 / 2 &&
          qos::to_double(in_flight) > static_cast<double>(get_held_bound()) * window_.get_meter().get_mean_io_cost();
 }
@@ -376,6 +404,7 @@ Status TierqAdmission::check_queue_space(TenantId tenant, ClassIndex traffic_cla
                               ((8 * reserved_part) + (weighted_part / 8)) * free_count)) {
     return absl::OkStatus();
   }
+  if (link_window_.is_bounded()) return make_excess_status(tenant);
   // Formatting a status costs more than the rest of a refusal.
   TenantEntry& state = entry->second;
   if (const Duration latency = window_.get_latency().mean;
@@ -476,14 +505,18 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
     is_admitted = co_await limit_shares_.wait_for_admission(tenant, request.deadline, end_time);
     ticket->record_wait(WaitCause::kLimit, start_time);
   }
-  if (is_admitted && ticket->state == qos::Operation::State::kActive && has_excess_in_flight()) {
+  if (is_admitted && ticket->state == qos::Operation::State::kActive && has_excess_in_flight(ticket->price)) {
     window_.defer_operation(*ticket);
     dequeue_operations(link);
-    is_admitted = request.is_continuation || ticket->state != qos::Operation::State::kResuming ||
-                  get_queued_count() <= get_queue_bound();
+    if (!request.is_continuation && ticket->state == qos::Operation::State::kResuming &&
+        get_queued_count() > get_queue_bound()) {
+      co_return make_excess_status(tenant);
+    }
     const TimePoint start_time = runtime_.now();
+    const bool is_wait_bounded = link_window_.is_bounded() && !request.is_continuation;
+    const TimePoint end_time = is_wait_bounded ? std::min(refusal_time, start_time + kMaxLinkWait) : refusal_time;
     while (is_admitted && ticket->state == qos::Operation::State::kResuming)
-      is_admitted = co_await ticket->signal.wait_until(refusal_time);
+      is_admitted = co_await ticket->signal.wait_until(end_time);
     ticket->record_wait(WaitCause::kCapacity, start_time);
   }
   if (is_admitted) limit_shares_.add_pending_request(tenant, ticket->price, ticket->pending_request);
@@ -492,6 +525,7 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
   if (!tenants_.contains(tenant)) co_return make_unknown_tenant_status(tenant);
   if (is_admitted) co_return std::unique_ptr<Ticket>(std::move(ticket));
   ticket.reset();
+  if (!request.is_continuation && link_window_.is_bounded()) co_return make_excess_status(tenant);
   // The wait has already paced this client.
   if (!request.is_continuation || request.is_transfer_start)
     co_return make_throttled_status(tenant, "the request was not admitted in time for its deadline", {});
@@ -523,11 +557,18 @@ qos::Backlog TierqAdmission::prepare_report(std::size_t link_index) {
   return others;
 }
 
+void TierqAdmission::resume_operations(TimePoint now) {
+  while (link_window_.has_room(window_.get_in_flight())) {
+    qos::Operation* operation = window_.dequeue_resumed(now);
+    if (operation == nullptr) return;
+    static_cast<StripeTicket*>(operation)->signal.notify();
+  }
+}
+
 void TierqAdmission::dequeue_operations(SequencerLink& link) {
   const TimePoint now = runtime_.now();
   if (link.get_client().is_congested()) congestion_time_ = now;
-  while (qos::Operation* operation = window_.dequeue_resumed(now))
-    static_cast<StripeTicket*>(operation)->signal.notify();
+  resume_operations(now);
   while (qos::Operation* operation = link.get_client().dequeue(now))
     static_cast<StripeTicket*>(operation)->signal.notify();
   link.schedule_report();

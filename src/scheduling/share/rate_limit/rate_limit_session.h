@@ -37,7 +37,14 @@ class RateLimitSession {
   // If not, the session renews its lease only while it has a claim or a list of active tenants.
   void set_needs_lease(bool needs_lease);
 
-  void set_round_timeout(Duration timeout) { writer_.set_round_timeout(timeout); }
+  // Lets a round take most of a lease. A delayed write may then prolong the claims of a dead holder by that much.
+  void allow_slow_rounds() { allows_slow_rounds_ = true; }
+
+  // Of a broker: the round trip to one of its gateways, whose tokens need a part of the lease.
+  void record_gateway_round_trip(Duration time, TimePoint now);
+
+  // What the next write asks for.
+  [[nodiscard]] Duration get_lease_duration(TimePoint now) const;
 
   void set_policy_version(std::uint64_t version) { policy_version_ = version; }
 
@@ -77,8 +84,8 @@ class RateLimitSession {
   // is current. A tenant may have got its first limit meanwhile.
   bool check_resume(TimePoint now);
 
-  // Includes the tenant in a write if its account needs a change.
-  void schedule_change(TenantId tenant);
+  // Includes the tenant in a write if its account needs a change. With `is_urgent`, that is the next possible write.
+  void schedule_change(TenantId tenant, bool is_urgent = false);
 
  private:
   struct Entry {
@@ -91,6 +98,7 @@ class RateLimitSession {
   Task<> run_writes();
   std::vector<TenantId> announce_claims();
   Task<std::vector<WriteClaims::Reply>> write_claims(std::vector<TenantId> tenants, bool list_peers);
+  void record_contention(const std::vector<TenantId>& tenants);
   bool synchronize_policies(const std::vector<WriteClaims::Reply>& replies, TimePoint send_time);
   Task<bool> commit_claims(std::vector<TenantId>& tenants);
   void confirm_claim(TenantId tenant, const std::optional<qos::LimitShareProfile>& peer_bounds);
@@ -120,6 +128,11 @@ class RateLimitSession {
   TimePoint claim_time_ = TimePoint::min();  // When the session last had a claim.
   TimePoint stale_time_;                     // When a member first reported `awaited_policy_version_`.
   std::uint64_t awaited_policy_version_ = 0;
+  Duration gateway_round_trip_time_{};  // The longest recent one.
+  TimePoint gateway_round_trip_expiry_ = TimePoint::min();
+  Duration max_lease_;
+  bool is_broker_;
+  bool allows_slow_rounds_ = false;
   bool needs_lease_ = true;
   bool is_started_ = false;
   bool needs_raises_ = true;
