@@ -1,5 +1,7 @@
 #include "scheduling/share/activity_table.h"
 
+#include <algorithm>
+
 namespace tierq::share {
 namespace {
 
@@ -24,9 +26,12 @@ std::optional<std::vector<std::uint32_t>> ActivityTable::exchange_list(GatewayId
 }
 
 void ActivityTable::expire_lists(TimePoint now) {
+  if (now < next_expiry_) return;
+  next_expiry_ = now + kListLifetime;
   std::erase_if(lists_, [&](const auto& entry) {
     const bool has_expired = now >= entry.second.expiry;
     if (has_expired) subtract_list(entry.second);
+    if (!has_expired) next_expiry_ = std::min(next_expiry_, entry.second.expiry);
     return has_expired;
   });
 }

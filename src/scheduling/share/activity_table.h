@@ -28,6 +28,7 @@ class ActivityTable {
   void subtract_list(const List& list);
 
   std::map<GatewayId, List> lists_;
+  TimePoint next_expiry_ = TimePoint::min();                     // No list expires earlier.
   absl::flat_hash_map<TenantId, std::uint32_t> gateway_counts_;  // Over `lists_`. Never iterated.
 };
 

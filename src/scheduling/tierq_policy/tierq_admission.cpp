@@ -131,6 +131,7 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
         co_return make_throttled_status(tenant, "the request was not admitted in time for its deadline", {});
       record_wait(WaitCause::kLimit, start_time);
       if (state == State::kFinished) co_return make_unknown_tenant_status(tenant);
+      pending_request.set_expected_price(price);
     }
     // On a saturated network, every lookup would pass for a stall.
     if (state == State::kActive && admission_.link_window_.is_bounded()) co_return absl::OkStatus();

@@ -66,6 +66,16 @@ TEST(BrokerTest, LimitsAddAboutOneCallPerRequestAndFewRequestsWait) {
   EXPECT_LT(measurement.waited_fraction, 0.05);
 }
 
+// The small tenants' headroom often does not fit, although their requests do.
+TEST(BrokerTest, TheIoHidesARoundTripToTheBroker) {
+  std::deque<TestTenant> tenants = make_tenants(/*has_limits=*/true);
+  for (TestTenant& tenant : tenants) tenant.service_time = 120ms;
+  ShareCluster cluster({.gateway_count = kGatewayCount}, tenants);
+  cluster.get_simulator().get_network().set_config({.latency = 10ms});
+  cluster.run_for(2s);
+  EXPECT_LT(measure_period(cluster, 4s).waited_fraction, 0.05);
+}
+
 TEST(BrokerTest, ADelayAddsFewCalls) {
   ShareCluster cluster({.gateway_count = kGatewayCount}, make_tenants(/*has_limits=*/true));
   cluster.run_for(2s);

@@ -217,7 +217,7 @@ bool BrokerLink::is_slower_than_group() const {
          !is_faster(maps_.get_map().groups[group_].disks[slot_]);
 }
 
-// One request may follow an unanswered one after two round trips, since the broker may hold that one. Each further
+// One request may follow an unanswered one after half a round trip, since the broker may hold that one. Each further
 // request, like each after a failure, waits twice as long as the last.
 void BrokerLink::update_timer() {
   const auto unanswered_count =
@@ -227,7 +227,7 @@ void BrokerLink::update_timer() {
   const Duration delay =
       backoff_count == 0
           ? interval / 8
-          : std::min(std::max(interval, 2 * round_trip_time_) * (1 << std::min(backoff_count - 1, kMaxBackoffExponent)),
+          : std::min(std::max(interval, round_trip_time_ / 2) * (1 << std::min(backoff_count - 1, kMaxBackoffExponent)),
                      std::max(2 * kRenewalInterval, round_trip_time_ / 2));
   TimePoint time = due_time_;
   if (!active_flows_.empty() && sequence_ >= first_sequence_) {

@@ -94,9 +94,7 @@ class BrokerLink {
     [[nodiscard]] bool is_exhausted(TimePoint now) const { return exhaustion_time > now - kRenewalInterval; }
 
     // At the limit, the tokens of a running request would be missing from the window for as long as it runs.
-    [[nodiscard]] bool may_acquire_early(TimePoint now) const {
-      return demand.is_under_limit && !is_exhausted(now) && now < demand_expiry;
-    }
+    [[nodiscard]] bool may_acquire_early(TimePoint now) const { return !is_exhausted(now) && now < demand_expiry; }
     [[nodiscard]] Cost get_required_price(TimePoint now) const {
       return demand.waiting_price + (may_acquire_early(now) ? demand.expected_price : Cost{});
     }

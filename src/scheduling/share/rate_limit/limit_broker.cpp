@@ -153,7 +153,7 @@ void LimitBroker::apply_report(Session& session, const TokenFlow& report) {
   if (!tenant->queue.empty()) {
     waiting_tenants_.insert(report.tenant);
     schedule_retry(*tenant);
-  } else if (report.prefetch_total > flow.granted_total && !tenant->claim->account->was_exhausted(runtime_.now())) {
+  } else if (report.prefetch_total > flow.granted_total && !tenant->claim->account->was_blocked(runtime_.now())) {
     grant_spare_tokens(*tenant, session, flow, report.prefetch_total, 2);
   }
 }
@@ -188,12 +188,12 @@ void LimitBroker::serve_queue(TenantEntry& tenant) {
     Flow& flow = session->flows[claim.tenant];
     // A gateway that still waits repeats its demand. Running requests take nothing that finished ones lack.
     if (tenant.policy.limit && flow.queued_price > Cost{} && session->arrival_time > now - (session->lease / 2) &&
-        (flow.report.has_waiting_reply || !claim.account->was_exhausted(now))) {
+        (flow.report.has_waiting_reply || !claim.account->was_blocked(now))) {
       const Cost first_price = flow.report.first_total - flow.granted_total;
       if (claim_session_.is_stale(now) || (first_price > Cost{} && !try_grant(tenant, *session, flow, first_price)))
         return;
       grant_spare_tokens(tenant, *session, flow, flow.report.required_total,
-                         claim.account->was_exhausted(now) ? tenant.queue.size() : 1);
+                         claim.account->was_blocked(now) ? tenant.queue.size() : 1);
     }
     claim.waiting_price -= std::exchange(flow.queued_price, {});
     flow.is_queued = false;
@@ -285,7 +285,7 @@ void LimitBroker::send_reply(Session& session, const Call& call) {
     const TenantEntry* tenant = find_limited_tenant(id);
     flow.replied_total = flow.granted_total;
     reply.grants.push_back({.granted_total = flow.granted_total,
-                            .is_exhausted = tenant != nullptr && tenant->claim->account->was_exhausted(now)});
+                            .is_exhausted = tenant != nullptr && tenant->claim->account->was_blocked(now)});
   }
   call.responder.send_reply(reply);
 }

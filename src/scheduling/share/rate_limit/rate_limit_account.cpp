@@ -159,6 +159,7 @@ void RateLimitAccount::confirm_claim(const std::optional<qos::LimitShareProfile>
     // Beside unknown completions, the bound on a window follows only from the bounds on all shorter intervals.
     if (has_full_history_ || do_all_steps_fit) bucket_.set_bounds(bounds);
   }
+  if (is_blocked(now)) blocked_time_ = now;
   if (is_increasing() || is_at_capacity || is_blocked(now)) {
     retry_time_ = now + retry_delay;
     prefetch_retry_time_ = now + kRenewalInterval;

@@ -46,6 +46,9 @@ class RateLimitAccount {
   // Whether an increase has not fitted within about the last `kHoldDuration`.
   [[nodiscard]] bool was_exhausted(TimePoint now) const { return now - kHoldDuration < prefetch_retry_time_; }
 
+  // Whether a charge, and not only headroom, has lately found no room in the limit.
+  [[nodiscard]] bool was_blocked(TimePoint now) const { return now - (2 * kRenewalInterval) < blocked_time_; }
+
   // Requires a valid lease. On failure, the next claim asks for `expected`, which includes `amount`.
   bool try_charge(LimitShare amount, LimitShare expected, TimePoint now);
 
@@ -88,6 +91,7 @@ class RateLimitAccount {
   qos::LimitShareProfile headroom_{};
   qos::LimitShareProfile standing_claim_{};
   TimePoint contention_time_ = TimePoint::min();  // When another holder was last seen to have a claim.
+  TimePoint blocked_time_ = TimePoint::min();
   LimitShare min_headroom_ = 0;
   LimitShare refused_ = 0;                // The amount of the last refused acquisition.
   LimitShare required_ = 0;               // The same, with the amounts expected to follow it.
