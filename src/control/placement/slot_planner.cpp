@@ -167,6 +167,7 @@ void SlotPlanner::compute_loads() {
       const bool is_draining = map_.is_disk_draining(disk);
       load.excess += load.tie_break - (is_draining ? 0 : targets[node] * topology_.get_disk_weight(disk));
       load.accepts_lost_slots = is_shard_target(map_, disk, [this](DiskId other) { return !reports_.is_full(other); });
+      load.is_full = reports_.is_full(disk);
       load.background_speed = target_speeds[node][index];
       load.accepts_slots = is_eligible && !is_draining && load.accepts_lost_slots;
     }
@@ -401,13 +402,14 @@ void SlotPlanner::replace_slow_targets() {
 }
 
 void SlotPlanner::replace_full_members() {
+  if (std::ranges::none_of(std::views::join(loads_), &DiskLoad::is_full)) return;
   const std::size_t max_check_count = check_count_ + kMaxChecksPerEpoch;
   for (GroupId id = 0; id < map_.groups.size() && move_count_ < kMaxMovesPerEpoch && check_count_ < max_check_count;
        ++id) {
     const Group& group = map_.groups[id];
     for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
       const DiskId disk = group.disks[slot];
-      if (!reports_.is_full(disk) || get_load(disk).outgoing_count >= max_moves_per_disk_ ||
+      if (!get_load(disk).is_full || get_load(disk).outgoing_count >= max_moves_per_disk_ ||
           !reports_.lacks_shards(id, slot) || !are_members_synced(id)) {
         continue;
       }

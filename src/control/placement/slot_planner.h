@@ -129,6 +129,7 @@ class SlotPlanner {
     std::uint32_t outgoing_count = 0;
     bool accepts_slots = false;
     bool accepts_lost_slots = false;  // If no other disk does. It may be draining.
+    bool is_full = false;
     bool is_slow = false;
     bool is_busy = false;                 // Its background speed is less than half the median.
     std::vector<GroupId> movable_groups;  // Filled by `balance_disks`.

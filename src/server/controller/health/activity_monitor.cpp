@@ -150,7 +150,7 @@ HistorySample ActivityMonitor::sample_nodes() {
   return cluster;
 }
 
-void ActivityMonitor::update_summaries(TimePoint now) {
+void ActivityMonitor::update_summaries(TimePoint now, bool needs_tenants) {
   take_sample(now);
   if (now >= status_expiry_) {
     status_ = make_status();
@@ -158,8 +158,11 @@ void ActivityMonitor::update_summaries(TimePoint now) {
   }
   if (now >= usage_expiry_ && is_activity_measured()) {
     traffic_ = usage_.summarize_traffic();
-    tenants_ = usage_.summarize_tenants();
     usage_expiry_ = now + usage_.get_report_interval() / 2;
+  }
+  if (needs_tenants && now >= tenants_expiry_ && is_activity_measured()) {
+    tenants_ = usage_.summarize_tenants();
+    tenants_expiry_ = now + usage_.get_report_interval() / 2;
   }
 }
 
@@ -182,12 +185,12 @@ TenantOverview ActivityMonitor::describe_tenant(const Tenant& tenant, const std:
 }
 
 control::GetTenantOverview::Reply ActivityMonitor::make_tenant_overview(const Tenant& tenant, TimePoint now) {
-  update_summaries(now);
+  update_summaries(now, /*needs_tenants=*/true);
   return {describe_tenant(tenant, status_.storage), usage_.get_window()};
 }
 
 Overview ActivityMonitor::make_overview(const OverviewQuery& query, TimePoint now) {
-  update_summaries(now);
+  update_summaries(now, /*needs_tenants=*/query.max_tenant_count > 0);
   Overview overview{.status = status_,
                     .window = usage_.get_window(),
                     .report_interval = usage_.get_report_interval(),

@@ -39,7 +39,7 @@ class ActivityMonitor {
 
   // Returns the sample of the cluster, without its traffic.
   HistorySample sample_nodes();
-  void update_summaries(TimePoint now);
+  void update_summaries(TimePoint now, bool needs_tenants);
   [[nodiscard]] const TenantActivity& get_activity(TenantId tenant) const;
   [[nodiscard]] TenantOverview describe_tenant(const Tenant& tenant, const std::optional<StorageUsage>& total) const;
   void describe_tenants(const OverviewQuery& query, Overview& overview) const;
@@ -69,6 +69,7 @@ class ActivityMonitor {
   ClusterTraffic traffic_;
   absl::flat_hash_map<TenantId, TenantActivity> tenants_;
   TimePoint usage_expiry_ = TimePoint::min();
+  TimePoint tenants_expiry_ = TimePoint::min();
 };
 
 }  // namespace tierq

@@ -27,6 +27,9 @@ constexpr double kReservationMargin = 1.05;  // Covers what the gateways grant a
 // A tier stays named this long after it fits again, because the gateways take some time to raise its rate.
 constexpr Duration kRampUpTime = 3s;
 
+// The deliverable fraction takes a third of the time of a status, and follows the speeds of thousands of disks.
+constexpr Duration kDeliverableLifetimePerGroup = 10us;
+
 // Returns the length of the prefix of `kSheddingOrder` that is shed.
 std::size_t count_shed_classes(const qos::Shedding& shedding) {
   return kSheddingOrder.size() - static_cast<std::size_t>(std::ranges::count(shedding.fitting_fractions, 1.0));
@@ -130,6 +133,7 @@ bool HealthMonitor::is_capacity_measured(TimePoint now) const {
 }
 
 void HealthMonitor::take_sample(TimePoint now) {
+  sample_time_ = now;
   const double reservation = state_.get_total_reservation();
   const double capacity = get_capacity();
   const qos::Shedding shedding = qos::plan_shedding(state_.get_tier_reservations(), capacity);
@@ -155,9 +159,14 @@ void HealthMonitor::take_sample(TimePoint now) {
   repair_pacer_.record_progress(
       {.backlog_bytes = status.repair_backlog_bytes,
        .repaired_bytes = reports_.get_repaired_bytes(),
-       .repair_load = status.repair_backlog_bytes > 0 ? reports_.compute_repair_load() : std::nullopt,
+       .repair_load = status.repair_backlog_bytes > 0 ? compute_repair_load() : std::nullopt,
        .unreserved_fraction = 1 - (kReservationMargin * reservation / std::max(capacity, 1.0))},
       now);
+}
+
+std::optional<double> HealthMonitor::compute_repair_load() {
+  if (std::exchange(repair_disks_epoch_, map_.epoch) != map_.epoch) repair_disks_ = reports_.list_repair_disks();
+  return reports_.compute_repair_load(repair_disks_);
 }
 
 double HealthMonitor::get_node_capacity(NodeId node) const {
@@ -308,7 +317,11 @@ ClusterStatus HealthMonitor::make_status() const {
                        .is_mass_failure = maps_.is_mass_failure(),
                        .is_repair_late = repair_pacer_.is_late()};
   describe_nodes(status);
-  status.deliverable_fraction = get_deliverable_fraction();
+  if (deliverable_.epoch != map_.epoch || deliverable_.expiry <= sample_time_) {
+    deliverable_ = {get_deliverable_fraction(), map_.epoch,
+                    sample_time_ + kDeliverableLifetimePerGroup * static_cast<int>(map_.groups.size())};
+  }
+  status.deliverable_fraction = deliverable_.fraction;
   describe_disks(status);
   const std::vector<SlotSet> complete_slots = reports_.list_complete_slots();
   describe_groups(status, complete_slots);

@@ -43,6 +43,13 @@ class HealthMonitor {
   [[nodiscard]] std::vector<NodeStatus> list_nodes() const;
 
  private:
+  struct CachedFraction {
+    double fraction = 1;
+    Epoch epoch = 0;
+    TimePoint expiry = TimePoint::min();
+  };
+
+  std::optional<double> compute_repair_load();
   [[nodiscard]] double get_node_capacity(NodeId node) const;
   void describe_nodes(ClusterStatus& status) const;
   void describe_disks(ClusterStatus& status) const;
@@ -63,6 +70,10 @@ class HealthMonitor {
   ProgressMeter rebalance_meter_;
   Duration configured_deadline_;
   RepairPacer repair_pacer_;
+  std::vector<DiskId> repair_disks_;
+  Epoch repair_disks_epoch_ = 0;
+  TimePoint sample_time_;
+  mutable CachedFraction deliverable_;  // Of the last status.
 };
 
 }  // namespace tierq

@@ -205,7 +205,7 @@ bool ReportTable::is_full(DiskId disk) const {
   return report != nullptr && report->full;
 }
 
-std::optional<double> ReportTable::compute_repair_load() const {
+std::vector<DiskId> ReportTable::list_repair_disks() const {
   std::vector<DiskId> disks;
   for (const Group& group : map_.groups) {
     if (group.backfills.empty()) continue;
@@ -222,6 +222,10 @@ std::optional<double> ReportTable::compute_repair_load() const {
   }
   std::ranges::sort(disks);
   disks.erase(std::ranges::unique(disks).begin(), disks.end());
+  return disks;
+}
+
+std::optional<double> ReportTable::compute_repair_load(std::vector<DiskId> disks) const {
   std::erase_if(disks, [this](DiskId disk) {
     return !map_.is_disk_up(disk) || find_report(disk.node) == nullptr ||
            disk.index >= entries_[disk.node].repair_loads.size();

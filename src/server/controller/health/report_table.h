@@ -62,9 +62,12 @@ class ReportTable final : public MemberReports {
   [[nodiscard]] double get_relative_speed(DiskId disk) const override;
   [[nodiscard]] double get_background_speed(DiskId disk) const override;
 
-  // The mean part of their time that the live disks of the groups that can be rebuilt gave to repair, between their
-  // last two reports. No value if none of them has reported it.
-  [[nodiscard]] std::optional<double> compute_repair_load() const;
+  // The mean part of their time that the live ones of `disks` gave to repair, between their last two reports. No value
+  // if none of them has reported it.
+  [[nodiscard]] std::optional<double> compute_repair_load(std::vector<DiskId> disks) const;
+
+  // The disks of the groups that can be rebuilt. They depend on the map alone.
+  [[nodiscard]] std::vector<DiskId> list_repair_disks() const;
 
   // Of all nodes, since this table was created.
   [[nodiscard]] std::uint64_t get_repaired_bytes() const { return repaired_bytes_; }
