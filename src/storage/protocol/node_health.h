@@ -22,8 +22,11 @@ inline Duration get_health_check_interval(const MapClient& maps) { return get_su
 // Where frames take long, they also wait long for those of other connections.
 inline bool check_node_responsive(MapClient& maps, NodeId node, Duration min_timeout = {}) {
   rpc::Peer& peer = maps.get_node_peer(node);
-  return peer.check_responsive(std::max(
-      {maps.get_retry_budget().extend_timeout(get_suspect_timeout(maps)), 2 * peer.get_transfer_time(), min_timeout}));
+  const Duration suspect_timeout = get_suspect_timeout(maps);
+  const Duration timeout =
+      std::max({maps.get_retry_budget().extend_timeout(suspect_timeout), 2 * peer.get_transfer_time(), min_timeout});
+  const Duration interval = get_health_check_interval(maps);
+  return peer.check_responsive(timeout, timeout == suspect_timeout ? interval : timeout);
 }
 
 inline bool is_node_late(MapClient& maps, NodeId node) {
