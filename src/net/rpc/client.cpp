@@ -26,15 +26,13 @@ void Peer::send_connection_frame(const Body& body) {
   send_message(*connection_, client_.buffer_, {Body::kType, kNoCall}, body);
 }
 
-bool Peer::check_responsive(Duration timeout, Duration ping_timeout) {
+bool Peer::check_responsive(Duration timeout) {
   if (!failed_ && silent_since_ == kNever) return true;
   if (!ensure_connection()) return false;
   const TimePoint now = client_.runtime_.get_recent_time();
-  const Duration min_ping_timeout = kPingRoundTripCount * get_round_trip_time();
-  timeout = std::max(timeout, 2 * min_ping_timeout);
-  if (ping_timeout < min_ping_timeout || ping_timeout > timeout / 2) ping_timeout = timeout / 2;
-  ping_if_silent(failed_ ? Duration::zero() : timeout - ping_timeout, now);
-  return !failed_ && (first_ping_time_ > now - ping_timeout || is_ping_queued(timeout, now));
+  timeout = std::max(timeout, 2 * kPingRoundTripCount * get_round_trip_time());
+  ping_if_silent(failed_ ? Duration::zero() : timeout / 2, now);
+  return !failed_ && (first_ping_time_ > now - timeout / 2 || is_ping_queued(timeout, now));
 }
 
 // The link is busy, and nothing that was sent after the ping has overtaken it.

@@ -53,8 +53,7 @@ class Peer final : private ConnectionHandler {
   // a ping are unanswered. Pings the server as needed, so that the result changes back once it recovers. On a slow
   // network the timeout is longer, so that a ping survives a retransmission. Any part of a frame ends a silence, and a
   // ping is not overdue while it may be waiting behind this process's other transfers.
-  // The ping gets the last half of `timeout`, or only `ping_timeout` if the round trip allows that.
-  bool check_responsive(Duration timeout, Duration ping_timeout = Duration::max());
+  bool check_responsive(Duration timeout);
 
   // Whether the last connection failed, or a request has had no reply for `timeout`. Sends nothing.
   [[nodiscard]] bool is_failing(Duration timeout) const;

@@ -10,7 +10,7 @@ namespace tierq {
 
 inline constexpr Duration kSuspectTimeout = 40ms;
 
-// A node that is silent this long is avoided, well before a controller marks it down. It is pinged within this
+// A node that is silent this long is avoided, well before a controller marks it down. It is pinged after half of this
 // time, so the timeout grows with slow disks, where nearly every I/O would otherwise cost a ping.
 inline Duration get_suspect_timeout(const MapClient& maps) {
   return std::max(kSuspectTimeout, 4 * maps.get_map().disk_profile.io_time);
@@ -22,13 +22,8 @@ inline Duration get_health_check_interval(const MapClient& maps) { return get_su
 // Where frames take long, they also wait long for those of other connections.
 inline bool check_node_responsive(MapClient& maps, NodeId node, Duration min_timeout = {}) {
   rpc::Peer& peer = maps.get_node_peer(node);
-  const Duration suspect_timeout = get_suspect_timeout(maps);
-  const Duration timeout =
-      std::max({maps.get_retry_budget().extend_timeout(suspect_timeout), 2 * peer.get_transfer_time(), min_timeout});
-  const Duration interval = get_health_check_interval(maps);
-  // A ping needs no disk. So with slow ones it is sent only at the last check, by which most replies have arrived.
-  const bool is_ping_late = timeout == suspect_timeout && interval >= kSuspectTimeout / 2;
-  return peer.check_responsive(timeout, is_ping_late ? interval : timeout);
+  return peer.check_responsive(std::max(
+      {maps.get_retry_budget().extend_timeout(get_suspect_timeout(maps)), 2 * peer.get_transfer_time(), min_timeout}));
 }
 
 // Whether lookups avoid `node`, and its delay is as long as a silent node's.

@@ -285,24 +285,6 @@ TEST_F(RpcTest, SlowNetworkLeavesThePeerResponsiveUntilItPauses) {
   EXPECT_LT(measure_time_until_responsive(false), 1s);
 }
 
-TEST_F(RpcTest, AShortPingTimeoutSavesPingsAndDetectsAPauseAsSoon) {
-  ASSERT_TRUE(check_echo().ok());
-  CallSet<Deferred> calls(client);
-  calls.start_call(0, peer, {});
-  const auto check_later = [&] {
-    simulator.run_for(32ms);
-    return peer.check_responsive(128ms, 32ms);
-  };
-  ASSERT_TRUE(check_later());
-  server_process.pause();
-  const std::uint64_t frame_count = simulator.get_network().get_frame_count();
-  EXPECT_TRUE(check_later());
-  EXPECT_EQ(simulator.get_network().get_frame_count(), frame_count);
-  EXPECT_TRUE(check_later());
-  EXPECT_EQ(simulator.get_network().get_frame_count(), frame_count + 1);
-  EXPECT_FALSE(check_later());
-}
-
 TEST_F(RpcTest, SlowHandlerLeavesThePeerResponsive) {
   CallSet<Deferred> calls(client);
   calls.start_call(0, peer, {});
