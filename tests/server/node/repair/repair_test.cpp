@@ -110,7 +110,8 @@ TEST_F(RepairTest, DoesNotWaitForATargetThatSlowsDown) {
 TEST_F(RepairTest, OnlyActiveDiskOfALateNodeGetsTheCpuTimeOfAllItsDisks) {
   config_.node.disk_count = 8;
   start_cluster();
-  delay_event_loop(0);
+  // The gateway would avoid one or two late nodes, which would then have no load.
+  for (NodeId node = 0; node < 3; ++node) delay_event_loop(node);
   client_->start_workers(0, 8);
   run_for(1s);
   EXPECT_LT(measure_read_slowdown({0, 0}), 2);
