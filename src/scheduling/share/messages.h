@@ -200,6 +200,10 @@ struct TokenFlow {
   Cost prefetch_total{};
   bool has_waiting_reply = false;  // If not, the demand is for requests that are still running.
   bool is_under_limit = false;     // By the sequencer. If not, the broker keeps no headroom.
+
+  // Of the gateway's policy, or 0. A broker with an older tenant table lowers its own to these.
+  double limit = 0;
+  Duration burst{};
 };
 
 struct TokenGrant {

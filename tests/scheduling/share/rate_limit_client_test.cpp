@@ -480,6 +480,23 @@ TEST_F(BrokerClientTest, ABrokerThatMissedALowerLimitLeavesTheTenantToItsSuccess
   EXPECT_GE(history.sum_completions(27s, 37s), 2900);
 }
 
+// The broker learns nothing from the other members, and its lease lasts for another second.
+TEST_F(BrokerClientTest, ABrokerTakesALowerLimitFromAGateway) {
+  const TenantPolicy lowered_policy{.limit = 100};
+  start_load(1us, 2us);
+  cluster.run_for(12s - cluster.now());
+  for (std::size_t node = 0; node < kGroupSize; ++node) {
+    if (node != kBrokerNode) cluster.get_process(node).pause();
+  }
+  for (share::RateLimitClient& client : clients) {
+    client.set_policy_version(2);
+    client.set_tenant(kTenant, lowered_policy);
+  }
+  cluster.run_for(2s);
+  EXPECT_GT(history.sum_completions(12'100ms, 13'100ms), 0);
+  EXPECT_LE(history.sum_completions(12'100ms, 13'100ms), (2 * 100) + 100);
+}
+
 // Six members are cut off with gateway 0, and are replaced as after `node declare-lost`.
 TEST(SalvagedClaimGroupTest, TheLimitHoldsOnBothSidesOfThePartition) {
   constexpr std::size_t kOldNodeCount = 6;

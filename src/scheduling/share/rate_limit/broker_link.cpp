@@ -182,6 +182,8 @@ bool BrokerLink::update_report(Flow& flow, TimePoint now) {
   // The broker may still serve a demand until it has acknowledged its end.
   if (report.required_total > flow.granted_total) flow.change_sequence = sequence_ + 1;
   report.is_under_limit = flow.demand.is_under_limit;
+  report.limit = flow.demand.limit;
+  report.burst = flow.demand.burst;
   report.has_waiting_reply = flow.demand.waiting_price > balance;
   report.required_total = used_total + required_price;
   report.first_total = flow.demand.first_price > balance
@@ -270,6 +272,29 @@ void BrokerLink::send_exchange() {
   update_timer();
 }
 
+void BrokerLink::accept_grants(const Call& call, const ExchangeTokens::Reply& reply, TimePoint now) {
+  incarnation_ = reply.incarnation;
+  acknowledged_sequence_ = std::max(acknowledged_sequence_, call.sequence);
+  if (reply.lease > Duration{})
+    session_expiry_ = lease_expiry_ = std::max(lease_expiry_, call.send_time + std::min(reply.lease, max_lease_));
+  for (std::size_t position = 0; position < call.tenants.size(); ++position) {
+    const TokenGrant& grant = reply.grants[position];
+    Flow& flow = flows_.at(call.tenants[position]);
+    if (grant.is_exhausted) flow.exhaustion_time = now;
+    if (grant.granted_total > flow.granted_total) {
+      flow.granted_total = grant.granted_total;
+      if (!std::exchange(flow.is_active, true)) active_flows_.push_back(&flow);
+    }
+    if (flow.demand.waiting_price > Cost{} && flow.get_balance() >= flow.demand.first_price)
+      hooks_.on_grant(call.tenants[position]);
+    // The broker has queued the demand, and answers the next request when it can meet it.
+    if (call.sequence == sequence_ && flow.granted_total < flow.report.required_total &&
+        flow.get_balance() < flow.get_required_price(now)) {
+      schedule_demand(flow, now);
+    }
+  }
+}
+
 void BrokerLink::accept_outcome(std::uint32_t index, Result<ExchangeTokens::Reply>&& reply) {
   const TimePoint now = runtime_.now();
   const Call& call = calls_[index];
@@ -298,26 +323,7 @@ void BrokerLink::accept_outcome(std::uint32_t index, Result<ExchangeTokens::Repl
     session_expiry_ = due_time_ = now;
     lease_expiry_ = TimePoint::min();
   } else if (reply->grants.size() == call.tenants.size()) {
-    incarnation_ = reply->incarnation;
-    acknowledged_sequence_ = std::max(acknowledged_sequence_, call.sequence);
-    if (reply->lease > Duration{})
-      session_expiry_ = lease_expiry_ = std::max(lease_expiry_, call.send_time + std::min(reply->lease, max_lease_));
-    for (std::size_t position = 0; position < call.tenants.size(); ++position) {
-      const TokenGrant& grant = reply->grants[position];
-      Flow& flow = flows_.at(call.tenants[position]);
-      if (grant.is_exhausted) flow.exhaustion_time = now;
-      if (grant.granted_total > flow.granted_total) {
-        flow.granted_total = grant.granted_total;
-        if (!std::exchange(flow.is_active, true)) active_flows_.push_back(&flow);
-      }
-      if (flow.demand.waiting_price > Cost{} && flow.get_balance() >= flow.demand.first_price)
-        hooks_.on_grant(call.tenants[position]);
-      // The broker has queued the demand, and answers the next request when it can meet it.
-      if (call.sequence == sequence_ && flow.granted_total < flow.report.required_total &&
-          flow.get_balance() < flow.get_required_price(now)) {
-        schedule_demand(flow, now);
-      }
-    }
+    accept_grants(call, *reply, now);
   }
   update_timer();
 }

@@ -21,6 +21,8 @@ struct TokenDemand {
   Cost expected_price{};  // Of the requests that are running.
   Cost prefetch_price{};  // Of the requests that are likely to arrive soon.
   bool is_under_limit = false;
+  double limit = 0;
+  Duration burst{};
 };
 
 // One gateway's session with the broker in one slot of a claim group. It holds the tokens of all tenants under one
@@ -120,6 +122,7 @@ class BrokerLink {
   [[nodiscard]] bool is_slower_than_group() const;
   void update_timer();
   void send_exchange();
+  void accept_grants(const Call& call, const ExchangeTokens::Reply& reply, TimePoint now);
   void accept_outcome(std::uint32_t index, Result<ExchangeTokens::Reply>&& reply);
 
   GroupId group_;

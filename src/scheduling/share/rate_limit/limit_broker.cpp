@@ -123,12 +123,22 @@ void LimitBroker::settle_tokens(TenantEntry* tenant, Flow& flow, Cost price,
                                        time + kCompletionTimeStep - (time.time_since_epoch() % kCompletionTimeStep));
 }
 
+// The next version of the table replaces the policy.
+void LimitBroker::lower_limit(TenantEntry& tenant, const TokenFlow& report) {
+  const double limit = tenant.policy.limit.value_or(0);
+  if (!(report.limit > 0) || (report.limit >= limit && report.burst >= tenant.policy.burst)) return;
+  tenant.policy.limit = std::min(limit, report.limit);
+  tenant.policy.burst = std::clamp(report.burst, Duration{}, tenant.policy.burst);
+  claims_.set_tenant(report.tenant, tenant.policy);
+}
+
 void LimitBroker::apply_report(Session& session, const TokenFlow& report) {
   Flow& flow = session.flows[report.tenant];
   const TokenFlow previous = std::exchange(flow.report, report);
   const auto entry = tenants_.find(report.tenant);
   TenantEntry* tenant = entry == tenants_.end() ? nullptr : &entry->second;
   const bool is_limited = tenant != nullptr && tenant->policy.limit;
+  if (is_limited && session.policy_version > table_.get_version()) lower_limit(*tenant, report);
   if (const Cost debt = report.spent_total + report.returned_total - flow.granted_total; debt > Cost{}) {
     flow.granted_total += debt;
     if (is_limited) {

@@ -76,6 +76,7 @@ class LimitBroker {
   Session* find_session(std::uint64_t id);
   void end_session(Session& session);
   void extend_lease(Session& session);
+  void lower_limit(TenantEntry& tenant, const TokenFlow& report);
   void apply_report(Session& session, const TokenFlow& report);
   void settle_tokens(TenantEntry* tenant, Flow& flow, Cost price, std::optional<TimePoint> completion_time) const;
   bool try_grant(TenantEntry& tenant, Session& session, Flow& flow, Cost price);

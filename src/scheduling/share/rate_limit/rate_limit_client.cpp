@@ -75,6 +75,7 @@ void RateLimitClient::set_tenant(TenantId tenant, const TenantPolicy& policy) {
   entry->claim = claims_.set_tenant(tenant, policy);
   if (policy.limit || entry->limit) tokens_.set_tenant(tenant, entry->claim->brokers);
   entry->limit = policy.limit;
+  entry->burst = policy.burst;
   claims_.get_session(0).start_renewals();
   notify_waiters(tenant);
 }
@@ -114,7 +115,9 @@ void RateLimitClient::update_demand(const Entry& entry) {
   tokens_.set_demand(entry.claim->tenant, {.first_price = std::min(entry.first_price, waiting_price),
                                            .waiting_price = waiting_price,
                                            .expected_price = entry.expected_price,
-                                           .is_under_limit = entry.claim->share > 0});
+                                           .is_under_limit = entry.claim->share > 0,
+                                           .limit = *entry.limit,
+                                           .burst = entry.burst});
 }
 
 bool RateLimitClient::try_charge_limit_share(TenantId tenant, Cost price, double share, bool overtakes) {

@@ -84,6 +84,7 @@ class RateLimitClient {
   struct Entry {
     std::shared_ptr<ClaimHolder::Entry> claim;
     std::optional<double> limit;
+    Duration burst{};
     WaitQueue replies;
     std::ptrdiff_t overtaking_count = 0;  // They are the first of `replies`.
     WaitQueue admissions;
