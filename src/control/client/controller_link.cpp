@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "control/client/messages.h"
 
 namespace tierq {
@@ -51,11 +53,14 @@ Task<> ControllerLink::run_search() {
 }
 
 Task<ControllerLink::SearchResult> ControllerLink::ask_controllers() {
+  // In a partition, the timeout of a long poll would only delay the attempt that follows the healing.
+  const bool is_cut_off = std::ranges::all_of(
+      addresses_, [this](const std::string& address) { return client_.get_peer(address).is_failing(kReplyTimeout); });
   rpc::CallSet<control::FindLeader> calls(client_);
   for (std::uint32_t index = 0; index < addresses_.size(); ++index) {
-    calls.start_call(index, client_.get_peer(addresses_[index]), {.wait_for_election = true});
+    calls.start_call(index, client_.get_peer(addresses_[index]), {.wait_for_election = !is_cut_off});
   }
-  const TimePoint deadline = get_runtime().now() + calls.extend_timeout(kReplyTimeout);
+  const TimePoint deadline = get_runtime().now() + calls.extend_timeout(is_cut_off ? kProbeTimeout : kReplyTimeout);
   rpc::Peer* follower = nullptr;
   rpc::Peer* refusing_leader = nullptr;
   std::uint64_t log_sequence = 0;

@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "base/codec.h"
+#include "control/client/controller_link.h"
 #include "control/client/messages.h"
 #include "control/client/tenant_client.h"
 #include "control/placement/map_checks.h"
@@ -187,6 +188,21 @@ TEST_F(FailoverTest, ReplacesAPausedLeaderWithin750Milliseconds) {
     process.pause();
     EXPECT_TRUE(wait_until([&] { return find_leader().has_value(); }, 750ms));
     process.resume();
+  }
+}
+
+TEST_F(FailoverTest, ASearchFindsTheLeaderWithin800MillisecondsOfAPartitionsEnd) {
+  start_cluster(12);
+  for (int round = 0; round < 8; ++round) {
+    SimProcess& process = simulator_.add_process("gateway" + std::to_string(round));
+    rpc::Client client(process, access_.cluster_secret);
+    const MapClient maps(client, access_);
+    simulator_.run_for(1s);
+    for (const ControllerHost& host : controllers_) simulator_.get_network().add_partition({&process}, {host.process});
+    simulator_.run_for(5s + round * 200ms);
+    ASSERT_TRUE(maps.get_controller_link().is_searching());
+    simulator_.get_network().heal_partitions();
+    EXPECT_TRUE(wait_until([&] { return !maps.get_controller_link().is_searching(); }, 800ms)) << round;
   }
 }
 
