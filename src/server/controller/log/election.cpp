@@ -17,6 +17,9 @@ constexpr std::uint32_t kMaxDoublingCount = 4;
 // A leader writes every 200 ms, so this delays no takeover from one that has stopped.
 constexpr Duration kProbeTimeout = kTakeoverTimeout - 200ms;
 
+// The leader creates the groups in one event, which takes about 1 ms per node. Nothing is served before that.
+constexpr Duration kCreationTimePerNode = 5ms;
+
 }  // namespace
 
 // A leader whose writes are slow still answers, and keeps its role.
@@ -68,7 +71,8 @@ Task<Duration> Election::win_leadership(std::string address) {
     if (log_.has_obsolete_writer())
       runtime_.get_logger().error("replacing the leader at {}, which runs 0.5.0: upgrade it", head.leader_address);
     const bool is_vacant = head.leader_address.empty() || log_.has_obsolete_writer();
-    const bool is_alive = probe_silence_ && *probe_silence_ <= kProbeTimeout;
+    const Duration creation_time = state_.get_map().groups.empty() ? kCreationTimePerNode * initial_node_count_ : 0s;
+    const bool is_alive = probe_silence_ && *probe_silence_ <= kProbeTimeout + creation_time;
     if ((is_vacant || (is_overdue && !is_alive)) && co_await log_.acquire_leadership(address)) {
       co_return runtime_.now() - change_time;
     }

@@ -11,8 +11,12 @@ namespace tierq {
 // and how often the leader changes.
 class Election {
  public:
-  Election(rpc::Client& client, ReplicatedLog& log, const ControlState& state)
-      : client_(client), runtime_(client.get_runtime()), log_(log), state_(state) {}
+  Election(rpc::Client& client, ReplicatedLog& log, const ControlState& state, std::uint32_t initial_node_count)
+      : client_(client),
+        runtime_(client.get_runtime()),
+        log_(log),
+        state_(state),
+        initial_node_count_(initial_node_count) {}
 
   // Follows the log until this process, reachable at `address`, has claimed it. Returns the time since the previous
   // leader's last write was seen.
@@ -28,6 +32,7 @@ class Election {
   Runtime& runtime_;
   ReplicatedLog& log_;
   const ControlState& state_;
+  std::uint32_t initial_node_count_;
   bool has_caught_up_ = false;
   bool was_answered_ = false;
 

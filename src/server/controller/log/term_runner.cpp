@@ -49,7 +49,7 @@ TermRunner::TermRunner(const ControllerConfig& config, rpc::Client& client, Cons
       on_change_(std::move(on_change)),
       state_(runtime_),
       log_(runtime_, store, config.key_prefix, state_),
-      election_(client, log_, state_),
+      election_(client, log_, state_, config.initial_node_count),
       work_signal_(runtime_),
       tick_timer_(runtime_.get_timers(), [this] { run_tick(); }) {}
 

@@ -23,5 +23,20 @@ TEST_F(WaitingReaderTest, AReaderThatWaitsForGroupsSearchesOnceASecondAndGetsThe
   EXPECT_TRUE(wait_until([&] { return !maps.get_map().groups.empty(); }, 100ms));
 }
 
+using GroupCreationTest = ControllerTest;
+
+TEST_F(GroupCreationTest, TheLeaderOfALargeNewClusterMayStallForASecond) {
+  config_.initial_node_count = 600;
+  for (std::size_t index = 0; index < kControllerCount; ++index) {
+    controllers_.push_back({&simulator_.add_process("controller" + std::to_string(index))});
+    start_controller(index);
+  }
+  const std::size_t leader = wait_for_leader();
+  simulator_.run_for(600ms);
+  controllers_[leader].process->pause();
+  EXPECT_FALSE(wait_until([&] { return find_leader().has_value(); }, 1s));
+  EXPECT_TRUE(wait_until([&] { return find_leader().has_value(); }, 5s));
+}
+
 }  // namespace
 }  // namespace tierq
