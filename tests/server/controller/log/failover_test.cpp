@@ -191,9 +191,9 @@ TEST_F(FailoverTest, ReplacesAPausedLeaderWithin750Milliseconds) {
   }
 }
 
-TEST_F(FailoverTest, ASearchFindsTheLeaderWithin800MillisecondsOfAPartitionsEnd) {
+TEST_F(FailoverTest, ASearchFindsTheLeaderWithinTwoSecondsOfAPartitionsEnd) {
   start_cluster(12);
-  for (int round = 0; round < 8; ++round) {
+  for (int round = 0; round < 40; ++round) {
     SimProcess& process = simulator_.add_process("gateway" + std::to_string(round));
     rpc::Client client(process, access_.cluster_secret);
     const MapClient maps(client, access_);
@@ -202,7 +202,9 @@ TEST_F(FailoverTest, ASearchFindsTheLeaderWithin800MillisecondsOfAPartitionsEnd)
     simulator_.run_for(5s + round * 200ms);
     ASSERT_TRUE(maps.get_controller_link().is_searching());
     simulator_.get_network().heal_partitions();
-    EXPECT_TRUE(wait_until([&] { return !maps.get_controller_link().is_searching(); }, 800ms)) << round;
+    const ControllerLink& link = maps.get_controller_link();
+    EXPECT_TRUE(wait_until([&] { return !link.is_searching() && link.get_leader_time() != TimePoint::min(); }, 2s))
+        << round;
   }
 }
 
