@@ -105,7 +105,7 @@ class ReadRound {
         calls_(maps.get_client(), *this) {
     for (const bool is_late : {false, true}) {
       for (const ShardHolder& holder : holders) {
-        if (is_node_late(maps_, holder.location.disk.node) == is_late) reads_.push_back({holder});
+        if (is_node_late(maps_, holder.location.disk.node) == is_late) reads_.push_back({holder, is_late});
       }
     }
   }
@@ -144,6 +144,7 @@ class ReadRound {
 
   struct Read {
     ShardHolder holder;
+    bool is_late = false;  // At the start of the round. A range is then decoded instead.
     State state = State::kUnused;
     TimePoint start_time;
     TimePoint first_check_time;
@@ -159,7 +160,7 @@ class ReadRound {
     bool has_abandoned = false;
     for (const Read& read : reads_) {
       if (read.state == State::kActive) covered.set(read.holder.location.shard_index);
-      if (read.state == State::kUnused) unused.set(read.holder.location.shard_index);
+      if (read.state == State::kUnused && !read.is_late) unused.set(read.holder.location.shard_index);
       has_overdue = has_overdue || read.state == State::kOverdue;
       has_abandoned = has_abandoned || read.state == State::kAbandoned;
     }
@@ -262,8 +263,12 @@ class ReadRound {
   }
 
   [[nodiscard]] bool is_stalled_at_late_node(const Read& read, TimePoint now) const {
-    return now - read.start_time >= kLateReadFactor * get_suspect_timeout(maps_) &&
-           is_node_late(maps_, read.holder.location.disk.node);
+    const Duration duration = now - read.start_time;
+    if (duration < kLateReadFactor * get_suspect_timeout(maps_)) return false;
+    // A congested node may have answered its last lookups promptly.
+    const bool are_others_done =
+        shards_.get_mask().any() && outcome_time_ > read.start_time && outcome_time_ - read.start_time < duration / 4;
+    return are_others_done || is_node_late(maps_, read.holder.location.disk.node);
   }
 
   // On a slow link, the abandoned replies are probably queued behind the others. Another attempt would queue behind

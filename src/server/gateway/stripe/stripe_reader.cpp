@@ -106,9 +106,10 @@ ShardHolders StripeReader::get_holders_from_lookup() const {
     const DiskId member = location.get_member(map, index);
     const std::optional<ShardStatus>& status = lookup_.shards[index];
     // A member that has not answered is slow or cannot vote. It probably has its shard, so it is the last resort.
-    // The tail of its delay is far above the mean.
+    // The tail of its delay is far above the mean. A late one is left out, so that substitutes are located instead.
     const Duration delay = pipeline_.maps.get_node_delays().get_delay(member.node);
-    if (status ? status->present : check_disk_usable(pipeline_.maps, member)) {
+    if (status ? status->present
+               : check_disk_usable(pipeline_.maps, member) && !is_node_late(pipeline_.maps, member.node)) {
       holders.push_back({{index, member},
                          status ? status->wait + delay : std::max(2 * delay, get_suspect_timeout(pipeline_.maps)),
                          status && status->is_prefetched ? lookup_.prefetch_id : kNoPrefetch});

@@ -14,7 +14,8 @@ class SlowMemberTest : public ClusterFixture {
     run_for(2s);
   }
 
-  Duration measure_median_read_latency() {
+  // Returns the sorted latencies of all keys. Every fourth is read in ranges.
+  std::vector<Duration> measure_read_latencies() {
     std::vector<Duration> latencies;
     for (std::uint32_t key = 0; key < kKeyCount; ++key) {
       const TimePoint start_time = cluster_->get_simulator().now();
@@ -22,7 +23,7 @@ class SlowMemberTest : public ClusterFixture {
       latencies.push_back(cluster_->get_simulator().now() - start_time);
     }
     std::ranges::sort(latencies);
-    return latencies[kKeyCount / 2];
+    return latencies;
   }
 
   void set_round_trip(NodeId node, Duration round_trip) {
@@ -35,11 +36,23 @@ class SlowMemberTest : public ClusterFixture {
 TEST_F(SlowMemberTest, StripeReadsDoNotWaitForSlowMembers) {
   use_slow_disks();
   start_with_layout({600, 512 * kKiB});
-  const Duration initial_latency = measure_median_read_latency();
+  const Duration initial_latency = measure_read_latencies()[kKeyCount / 2];
   set_round_trip(0, 25ms);
   set_round_trip(1, 100ms);
   read_all_keys();
-  EXPECT_LT(measure_median_read_latency(), initial_latency + 10ms);
+  EXPECT_LT(measure_read_latencies()[kKeyCount / 2], initial_latency + 10ms);
+}
+
+TEST_F(SlowMemberTest, ARangeOnALateMemberIsDecoded) {
+  start_with_layout({600, 512 * kKiB});
+  set_round_trip(0, 300ms);
+  for (int pass = 0; pass < 3; ++pass) {
+    read_all_keys();
+    run_for(1s);
+  }
+  const std::uint64_t initial_count = call_node(0, GetNodeStats{}).value().read_count;
+  read_all_keys();
+  EXPECT_EQ(call_node(0, GetNodeStats{}).value().read_count, initial_count);
 }
 
 TEST_F(SlowMemberTest, ReadsThatTakeTheirExpectedTimeCostNoPings) {
