@@ -18,6 +18,9 @@ constexpr std::size_t kMinAvoidableCount = 2;
 constexpr Duration kMaxSharedDelay = 150ms;
 constexpr Duration kSharedDelayLifetime = 100ms;
 
+// A lookup of a stripe waits so briefly for its last members that their delay may not seem significant.
+constexpr int kMaxMissingCount = 8;
+
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kEntryLifetime = 10s;
 
@@ -53,6 +56,7 @@ void NodeDelayTable::update_shared_delay() {
 
 void NodeDelayTable::record_delay(NodeId node, Duration delay) {
   add_sample(node, delay);
+  entries_[node].missing_count = 0;
   if (TimePoint& probe_time = entries_[node].probe_time; probe_time != kNever)
     probe_time = runtime_.get_recent_time() + kProbeInterval;
 }
@@ -65,6 +69,7 @@ void NodeDelayTable::add_sample(NodeId node, Duration delay) {
 // The reply is expected to take as long again.
 void NodeDelayTable::record_missing_reply(NodeId node, Duration delay) {
   add_sample(node, std::max(2 * delay, renew_entry(node).delay));
+  entries_[node].missing_count = std::min(entries_[node].missing_count + 1, kMaxMissingCount);
 }
 
 Duration NodeDelayTable::get_delay(NodeId node) const {
@@ -82,7 +87,10 @@ Duration NodeDelayTable::get_significant_delay(NodeId node) const {
 bool NodeDelayTable::is_avoided(NodeId node) const { return get_delay(node) > disk_wait_ / 2; }
 
 bool NodeDelayTable::is_probe_due(NodeId node) const {
-  return get_significant_delay(node) > disk_wait_ / 2 && runtime_.get_recent_time() >= entries_[node].probe_time;
+  if (node >= entries_.size()) return false;
+  const Entry& entry = entries_[node];
+  return (entry.missing_count == kMaxMissingCount || get_significant_delay(node) > disk_wait_ / 2) &&
+         runtime_.get_recent_time() >= entry.probe_time;
 }
 
 void NodeDelayTable::start_probe(NodeId node, Task<Status> call) {
@@ -109,6 +117,7 @@ Task<> NodeDelayTable::run_probe(NodeId node, Task<Status> call) {
   const bool is_recovering = !has_failed && delay < entry.delay / 4;
   entry.probe_time = is_recovering ? now : start_time + kProbeInterval;
   entry.delay = (entry.delay + delay) / 2;
+  entry.missing_count = 0;
 }
 
 }  // namespace tierq

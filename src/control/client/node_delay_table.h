@@ -37,7 +37,8 @@ class NodeDelayTable {
 
  private:
   struct Entry {
-    Duration delay{};  // A moving average.
+    Duration delay{};       // A moving average.
+    int missing_count = 0;  // Of lookups since its last reply to one, up to a bound.
     TimePoint expiry = TimePoint::min();
     TimePoint probe_time = TimePoint::min();  // The earliest for the next probe, or `kNever` during one.
   };
