@@ -53,4 +53,4 @@ and half-closed sessions. It fails if OpenSSL's session outlives the handshake. 
 new interface; `TlsRecordLayerTest.NeverRepeatsACiphertext` covers the nonces.
 
 The AWS CLI, boto3, rclone, s3cmd, curl and Java ran over HTTPS, and `openssl s_client` also with a resumed session. A new node served encrypted calls in a cluster of the
-previous build. The layer has no fuzz target, and has had no independent review.
+previous build. [2470](2470-aes-gcm-message-without-a-tag.md) has its review and its fuzz target.

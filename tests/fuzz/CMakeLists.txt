@@ -15,7 +15,7 @@ endif()
 set(parser_patterns base/config/units base/config/toml_reader bench/scenario/* cli/config/policy_values
     cli/config/tenant_file control/client/tenant_change control/placement/map_delta net/http/text net/rpc/server
     runtime/tcp/address runtime/tcp/tcp_connection runtime/tls/tls_stream server/controller/log/control_state
-    net/rpc/frame server/gateway/native/* server/s3/* server/s3/*/*)
+    runtime/tls/tls_record_layer net/rpc/frame server/gateway/native/* server/s3/* server/s3/*/*)
 foreach(pattern IN LISTS parser_patterns)
   file(GLOB matches CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/${pattern}.cpp)
   if(NOT matches)
@@ -28,8 +28,8 @@ add_executable(fuzzer ${parser_sources} ../server/s3/service_fixture.cpp ../serv
 target_compile_options(fuzz_targets PUBLIC -fsanitize=fuzzer-no-link)
 target_link_libraries(fuzzer PRIVATE fuzz_targets tierq_cluster tomlplusplus::tomlplusplus -fsanitize=fuzzer)
 
-foreach(target codec stored_formats frames native_protocol admin_protocol signatures s3_request units scenario_file
-        tenant_file)
+foreach(target codec stored_formats frames tls_records native_protocol admin_protocol signatures s3_request units
+        scenario_file tenant_file)
   add_test(NAME Fuzz.${target} COMMAND ${PROJECT_SOURCE_DIR}/scripts/fuzz.sh $<TARGET_FILE:fuzzer> ${target}
                                        -seed=1 -runs=5000 -max_total_time=10)
   set_tests_properties(Fuzz.${target} PROPERTIES LABELS fuzz TIMEOUT 600)

@@ -17,6 +17,7 @@ struct Target {
 Target make_codec_target();
 Target make_stored_formats_target();
 Target make_frames_target();
+Target make_tls_records_target();
 Target make_native_protocol_target();
 Target make_admin_protocol_target();
 Target make_signatures_target();

@@ -16,6 +16,7 @@ Target make_target(std::string_view name) {
   const std::map<std::string_view, Target (*)()> factories = {{"codec", make_codec_target},
                                                               {"stored_formats", make_stored_formats_target},
                                                               {"frames", make_frames_target},
+                                                              {"tls_records", make_tls_records_target},
                                                               {"native_protocol", make_native_protocol_target},
                                                               {"admin_protocol", make_admin_protocol_target},
                                                               {"signatures", make_signatures_target},

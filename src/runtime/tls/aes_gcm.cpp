@@ -75,6 +75,7 @@ void AesGcm::encrypt_message(const Nonce& nonce, std::string_view additional_dat
 
 bool AesGcm::decrypt_message(const Nonce& nonce, std::string_view additional_data, std::string_view message,
                              char* output) const {
+  if (message.size() < kTagSize) return false;
   gcm_context_data context;
   std::array<std::uint8_t, kTagSize> tag{};
   const std::size_t size = message.size() - kTagSize;

@@ -86,6 +86,16 @@ TEST_P(AesGcmTest, RefusesAMessageWithAnyChangedByte) {
   EXPECT_TRUE(cipher.decrypt_message(nonce, additional_data, message, output.data()));
 }
 
+// The library computes no tag for an invalid length, so zeros around the message would equal its result.
+TEST_P(AesGcmTest, RefusesAMessageWithoutAWholeTag) {
+  const std::string zeros(2 * AesGcm::kTagSize, '\0');
+  std::string output = zeros;
+  for (std::size_t size = 0; size < AesGcm::kTagSize; ++size) {
+    const std::string_view message = std::string_view(zeros).substr(AesGcm::kTagSize, size);
+    EXPECT_FALSE(cipher.decrypt_message(nonce, additional_data, message, output.data())) << size;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(KeySizes, AesGcmTest, testing::Values(16, 32));
 
 }  // namespace

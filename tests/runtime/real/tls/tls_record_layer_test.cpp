@@ -260,6 +260,14 @@ TEST_F(TlsRecordLayerTest, NeverRepeatsACiphertext) {
   }
 }
 
+TEST_F(TlsRecordLayerTest, RefusesARecordOfZerosWithoutSpaceForATag) {
+  for (char size = 0; std::cmp_less_equal(int{size}, AesGcm::kTagSize); ++size) {
+    RawSession session;
+    EXPECT_EQ(session.read_records("\x17\3\3\0"s + size + Bytes(size, '\0')), std::nullopt);
+    EXPECT_EQ(session.read_alert(), SSL_AD_BAD_RECORD_MAC);
+  }
+}
+
 TEST_F(TlsRecordLayerTest, AcceptsFragmentedAndCoalescedHandshakeMessages) {
   RawSession session{.is_server = false};
   Bytes records;
