@@ -16,8 +16,7 @@ CommitRound::CommitRound(MapClient& maps, const CommitRecord& request, Votes vot
   const KeyLocation location(request.key, maps.get_map().groups.size());
   for (std::uint32_t index = 0; index < kGroupSize; ++index) {
     nodes_[index] = location.get_member(maps.get_map(), index).node;
-    if (getenv("F") && request.needs_confirmation && !request.is_write_back && votes.none() && maps.get_map().nodes[nodes_[index]].up && calls_.get_pending_count() >= static_cast<std::size_t>(atoi(getenv("F")))) continue;
-    if (!votes_[index] && (!getenv("F") || maps.get_map().nodes[nodes_[index]].up)) calls_.start_call(index, maps.get_node_peer(nodes_[index]), request);
+    if (!votes_[index]) calls_.start_call(index, maps.get_node_peer(nodes_[index]), request);
   }
   if (const std::optional<std::uint8_t> index = find_moving_shard_index(maps.get_map(), location)) {
     moving_index_ = *index;

@@ -364,7 +364,7 @@ class LookupRound {
   }
 
   [[nodiscard]] std::size_t get_stripe_member_count() const {
-    return options_.expect_waits ? (getenv("Q") && options_.goal == LookupGoal::kShardLoad ? atoi(getenv("Q")) : getenv("C") && options_.goal == LookupGoal::kVersion ? 5 : kGroupSize) : kDataShardCount;
+    return options_.expect_waits ? kGroupSize : kDataShardCount;
   }
 
   [[nodiscard]] std::size_t get_initial_count() const {
