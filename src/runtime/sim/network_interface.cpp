@@ -17,6 +17,9 @@ constexpr unsigned kProcessIndexShift = 40;
 
 constexpr std::uint32_t kFirstEphemeralPort = 32768;
 
+// Of an `rpc::Peer` or a session of an `rpc::Server`, in bytes.
+constexpr std::size_t kTypicalHandlerSize = 320;
+
 std::string get_host(const std::string& address) { return address.substr(0, address.rfind(':')); }
 
 std::optional<std::uint16_t> parse_port(std::string_view address) {
@@ -183,8 +186,8 @@ void NetworkInterface::send_departed_segments(TimePoint now) {
 
 void NetworkInterface::prefetch_handler(EndpointId id) const {
   if (const auto entry = endpoints_.find(id); entry != endpoints_.end()) {
-    __builtin_prefetch(entry->second.handler);
-    __builtin_prefetch(entry->second.connection);
+    prefetch_bytes(entry->second.handler, kTypicalHandlerSize);
+    prefetch_bytes(entry->second.connection, kCacheLineSize + 1);  // It need not be aligned.
   }
 }
 
@@ -248,7 +251,7 @@ void NetworkInterface::enqueue_packet(const Route& route, Packet::Kind kind, std
                 .sequence = packet_count_++,
                 .target = route.target,
                 .kind = kind,
-                .payload = {payload.begin(), payload.end()}};
+                .payload = process_.group_.get_payload_pool().copy_payload(payload)};
   if (!is_limited(packet)) {
     network_.route_packet(std::move(packet));
     return;

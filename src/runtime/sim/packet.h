@@ -39,6 +39,9 @@ class PacketQueue {
  public:
   [[nodiscard]] TimePoint get_next_arrival() const { return heap_.empty() ? kNever : heap_.front().arrival; }
 
+  // In no particular order.
+  [[nodiscard]] const std::vector<Packet>& get_packets() const { return heap_; }
+
   void push_packet(Packet&& packet) {
     heap_.push_back(std::move(packet));
     std::ranges::push_heap(heap_, IsLater{});

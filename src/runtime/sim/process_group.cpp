@@ -1,16 +1,14 @@
 #include "runtime/sim/process_group.h"
 
+#include <ranges>
+
 #include "runtime/sim/sim_process.h"
 
 namespace tierq {
 namespace {
 
-void prefetch_bytes(const void* data, std::size_t size) {
-  constexpr std::size_t kMaxPrefetchSize = 4 * kCacheLineSize;
-  for (std::size_t offset = 0; offset < std::min(size, kMaxPrefetchSize); offset += kCacheLineSize) {
-    __builtin_prefetch(static_cast<const char*>(data) + offset);
-  }
-}
+// Of one member. Its inbox is a heap, so these include its earliest packets.
+constexpr std::ptrdiff_t kMaxPrefetchedPacketCount = 31;
 
 }  // namespace
 
@@ -37,20 +35,37 @@ void ProcessGroup::drain_mailbox() {
     mailbox_.first_arrival.store(kNever, std::memory_order_relaxed);
     mailbox_.packets.swap(drained_packets_);
   }
-  // In a large cluster a receiver's memory has left the cache since its last packet. Each loop follows one more pointer
-  // for all the packets, so that their cache misses overlap.
-  for (const auto& [member, packet] : drained_packets_) {
-    prefetch_bytes(members_[member], sizeof(SimProcess));
-    prefetch_bytes(packet.payload.data(), packet.payload.size());
-  }
-  for (const auto& [member, packet] : drained_packets_) members_[member]->interface_.prefetch_endpoint(packet.target);
-  for (const auto& [member, packet] : drained_packets_) members_[member]->interface_.prefetch_handler(packet.target);
+  for (const auto& [member, packet] : drained_packets_) prefetch_bytes(members_[member], sizeof(SimProcess));
   for (auto& [member, packet] : drained_packets_) push_packet(member, std::move(packet));
   drained_packets_.clear();
 }
 
+// In a large cluster a member's memory has left the cache since its last event. Each loop follows one more pointer for
+// all the packets of the window, so that their cache misses overlap.
+void ProcessGroup::prefetch_due_members(TimePoint end) {
+  due_members_.clear();
+  for (std::uint32_t member = 0; member < members_.size(); ++member) {
+    if (wakeups_.get_time(member) < end)
+      prefetch_bytes(due_members_.emplace_back(members_[member]), sizeof(SimProcess));
+  }
+  const auto visit_due_packets = [&](auto visitor) {
+    for (const SimProcess* process : due_members_) {
+      for (const Packet& packet : process->inbox_.get_packets() | std::views::take(kMaxPrefetchedPacketCount)) {
+        if (packet.arrival < end) visitor(process->interface_, packet);
+      }
+    }
+  };
+  visit_due_packets([](const NetworkInterface& interface, const Packet& packet) {
+    prefetch_bytes(packet.payload.data(), packet.payload.size());
+    interface.prefetch_endpoint(packet.target);
+  });
+  visit_due_packets(
+      [](const NetworkInterface& interface, const Packet& packet) { interface.prefetch_handler(packet.target); });
+}
+
 void ProcessGroup::run_window(TimePoint end) {
   if (mailbox_.first_arrival.load(std::memory_order_relaxed) < end) drain_mailbox();
+  if (!keeps_time_order_ && wakeups_.get_first().time < end) prefetch_due_members(end);
   for (WakeupTree::Wakeup first = wakeups_.get_first(); first.time < end; first = wakeups_.get_first()) {
     members_[first.index]->run_passes(keeps_time_order_ ? first.time + 1ns : end);
   }

@@ -6,14 +6,13 @@
 #include <vector>
 
 #include "runtime/sim/packet.h"
+#include "runtime/sim/payload_pool.h"
+#include "runtime/sim/prefetch.h"
 #include "runtime/sim/wakeup_tree.h"
 
 namespace tierq {
 
 class SimProcess;
-
-// Objects that different threads write are aligned to it.
-inline constexpr std::size_t kCacheLineSize = 64;
 
 // The processes that one thread runs together. Only `post_packet` may be called while another thread runs the group.
 class ProcessGroup {
@@ -37,6 +36,8 @@ class ProcessGroup {
     return std::min(wakeups_.get_first().time, mailbox_.first_arrival.load(std::memory_order_relaxed));
   }
 
+  PayloadPool& get_payload_pool() { return payload_pool_; }
+
   // Runs the events before `end`.
   void run_window(TimePoint end);
 
@@ -53,12 +54,15 @@ class ProcessGroup {
   };
 
   void drain_mailbox();
+  void prefetch_due_members(TimePoint end);
 
   Mailbox mailbox_;
   bool keeps_time_order_;
   std::vector<SimProcess*> members_;
   WakeupTree wakeups_;
   std::vector<PostedPacket> drained_packets_;
+  std::vector<SimProcess*> due_members_;
+  PayloadPool payload_pool_;
 };
 
 }  // namespace tierq

@@ -122,10 +122,11 @@ void SimProcess::run_passes(TimePoint end) {
   set_wakeup(pass_time_);
 }
 
-void SimProcess::deliver_packet(const Packet& packet) {
+void SimProcess::deliver_packet(Packet packet) {
   const auto trace_value = static_cast<std::uint64_t>(pass_time_.time_since_epoch().count());
   trace_hash_ = mix_bits(trace_hash_ + (trace_value ^ std::hash<std::string_view>{}(packet.get_payload())));
   if (state_ != State::kPoweredOff) interface_.deliver_packet(packet);
+  group_.get_payload_pool().release_payload(std::move(packet.payload));
 }
 
 void SimProcess::run_timers(TimePoint time) {
@@ -159,7 +160,7 @@ void SimProcess::run_timed_pass(TimedState& state) {
     return;
   }
   const TimePoint input_time = *std::exchange(state.input_time, std::nullopt);
-  for (const Packet& packet : state.input) deliver_packet(packet);
+  for (Packet& packet : state.input) deliver_packet(std::move(packet));
   state.input.clear();
   run_timers(std::min(pass_time_, input_time + kMaxInputAge) + clock_offset_);
   state.busy_until = pass_time_ + state.cpu.take_duration();

@@ -115,7 +115,7 @@ class alignas(kCacheLineSize) SimProcess final : public Runtime {
   void run_passes(TimePoint end);
   void run_pass();
   void run_timed_pass(TimedState& state);
-  void deliver_packet(const Packet& packet);
+  void deliver_packet(Packet packet);
   void run_timers(TimePoint time);
 
   // Times are virtual.

@@ -12,7 +12,7 @@ Status SimDisk::apply_batch(const WriteBatch& batch) {
   for (const WriteBatch::Mutation& mutation : batch.mutations) {
     if (mutation.kind == WriteBatch::Kind::kPut) put_bytes += mutation.key.size() + mutation.value.size();
   }
-  if (put_bytes > get_free_bytes()) {
+  if (!has_space(put_bytes)) {
     return absl::OutOfRangeError(fmt::format("disk full: {} bytes to write, {} free", put_bytes, get_free_bytes()));
   }
   for (const auto& [kind, key, value, bulk] : batch.mutations) {

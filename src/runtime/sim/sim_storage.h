@@ -72,6 +72,11 @@ class SimDisk {
     return config_.capacity_bytes - std::min(get_used_bytes(), config_.capacity_bytes);
   }
 
+  // Counting the used bytes visits every file. A disk of the default capacity cannot fill, because it is in memory.
+  [[nodiscard]] bool has_space(std::uint64_t byte_count) const {
+    return config_.capacity_bytes >= SimDiskConfig{}.capacity_bytes || byte_count <= get_free_bytes();
+  }
+
  private:
   friend class SimStorage;
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "runtime/signal.h"
 #include "runtime/sim/sim_storage.h"
 
@@ -48,13 +50,18 @@ class SimVolume::File final : public VolumeFile {
     // An overwrite takes no space.
     if (Status status = volume_.start_change(offset + byte_count > file_.get_size() ? byte_count : 0); !status.ok())
       return status;
-    Change change{.offset = offset};
-    for (const Buffer& buffer : buffers) {
-      change.bytes.append(buffer.bytes);
-      change.size = change.bytes.size() + buffer.zero_count;
-      if (buffer.zero_count == 0 && &buffer != &buffers.back()) continue;
+    // Each change ends with a buffer that has padding. The file keeps its allocation, which therefore has no slack.
+    while (!buffers.empty()) {
+      const auto padded = std::ranges::find_if(buffers, [](const Buffer& buffer) { return buffer.zero_count > 0; });
+      const auto parts = buffers.first(std::min<std::size_t>(padded - buffers.begin() + 1, buffers.size()));
+      std::size_t size = 0;
+      for (const Buffer& part : parts) size += part.bytes.size();
+      Change change{.offset = offset, .size = size + parts.back().zero_count};
+      change.bytes.reserve(size);
+      for (const Buffer& part : parts) change.bytes.append(part.bytes);
       offset += change.size;
-      volume_.unsynced_changes_[name_].push_back(std::exchange(change, {.offset = offset}));
+      volume_.unsynced_changes_[name_].push_back(std::move(change));
+      buffers = buffers.subspan(parts.size());
     }
     return absl::OkStatus();
   }

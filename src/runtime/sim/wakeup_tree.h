@@ -34,6 +34,7 @@ class WakeupTree {
     }
   }
 
+  [[nodiscard]] TimePoint get_time(std::uint32_t index) const { return nodes_[get_leaf_count() + index].time; }
   [[nodiscard]] Wakeup get_first() const { return nodes_[1]; }
 
  private:
