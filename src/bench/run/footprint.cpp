@@ -20,6 +20,12 @@ constexpr double kBytesPerRequest = 2.5 * sizeof(history::Attempt);
 constexpr double kBytesPerOpenRequest = 2 * kKiB;
 constexpr double kMaxOpenRequestsPerClient = 500'000;
 
+// Measured (journal/2421-huvela-in-the-simulator.md).
+constexpr double kBytesPerGatewayTenant = 2800;
+constexpr double kSimulatedBytesPerKey = 6000;  // The indexes and caches of its nine nodes.
+constexpr double kSimulatedBytesPerWrite = 3000;
+constexpr Duration kOverwrittenShardLifetime = 1min;
+
 struct MemoryPart {
   double size = 0;
   std::string description;
@@ -35,6 +41,30 @@ MemoryPart estimate_requests(const scenario::Scenario& scenario) {
           fmt::format("{:.0f} requests; lower the tenants' load or the duration", count)};
 }
 
+MemoryPart estimate_gateway_tenants(const scenario::Scenario& scenario) {
+  double tenant_count = 0;
+  for (const scenario::TenantGroup& group : scenario.groups) tenant_count += group.count;
+  return {scenario.gateway_count * tenant_count * kBytesPerGatewayTenant,
+          fmt::format("{:.0f} tenants at each of {} gateway threads; lower either number", tenant_count,
+                      scenario.gateway_count)};
+}
+
+// What the simulated nodes hold beyond the preloaded bytes.
+MemoryPart estimate_simulated_nodes(const scenario::Scenario& scenario) {
+  double key_count = 0;
+  for (const scenario::TenantPlan& tenant : plan_tenants(scenario)) key_count += tenant.get_key_count();
+  double write_rate = 0;
+  double free_capacity = scenario.get_capacity();
+  for (const scenario::TenantGroup& group : scenario.groups) {
+    const double load = group.saturate ? free_capacity : std::min(group.load, free_capacity);
+    free_capacity -= load;
+    write_rate += load * (1 - group.read_fraction - group.list_fraction) / get_mean_price(scenario, group);
+  }
+  const double write_count = write_rate * to_seconds(std::min(scenario.duration, kOverwrittenShardLifetime));
+  return {(key_count * kSimulatedBytesPerKey) + (write_count * kSimulatedBytesPerWrite),
+          fmt::format("{:.0f} keys and {:.0f} writes; lower the tenants' keys or load", key_count, write_count)};
+}
+
 }  // namespace
 
 Status check_memory(const scenario::Scenario& scenario, Deployment deployment, std::uint64_t memory_size) {
@@ -44,11 +74,13 @@ Status check_memory(const scenario::Scenario& scenario, Deployment deployment, s
   if (deployment != Deployment::kProcessesOnDisk) {
     data_size = static_cast<double>(scenario::estimate_stored_bytes(plan_tenants(scenario))) * kColdAmplification;
   }
-  const std::array<MemoryPart, 3> parts{{
+  const std::array<MemoryPart, 5> parts{{
       {process_count * ((disk_count * kMapBytesPerDisk) + (deployment == Deployment::kSimulator ? 0 : kProcessBytes)),
        fmt::format("{:.0f} processes and {:.0f} disks; lower cluster.nodes or cluster.disks_per_node", process_count,
                    disk_count)},
       estimate_requests(scenario),
+      estimate_gateway_tenants(scenario),
+      deployment == Deployment::kSimulator ? estimate_simulated_nodes(scenario) : MemoryPart{},
       {data_size, "stored data; raise data.size_scale or data.cold_size_scale"},
   }};
   double total = 0;

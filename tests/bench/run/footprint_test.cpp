@@ -21,6 +21,19 @@ TEST(CheckMemory, NamesThePartThatDoesNotFit) {
               HasSubstr("lower the tenants' load"));
 }
 
+TEST(CheckMemory, CountsEveryTenantAtEveryGatewayThread) {
+  const std::string tenants = "\n[[tenants]]\nname = 'a'\ncount = 50000\nkeys = 100000\nload = 1";
+  EXPECT_EQ(check_text("nodes = 12\ngateways = 2" + tenants), "");
+  EXPECT_THAT(check_text("nodes = 12\ngateways = 150\ngateway_threads = 8" + tenants),
+              HasSubstr("50000 tenants at each of 1200 gateway threads"));
+}
+
+TEST(CheckMemory, CountsTheOverwrittenShardsOfASimulation) {
+  const std::string text = "nodes = 1000\n[[tenants]]\nname = 'a'\nload = '60%'\nread_fraction = 0";
+  EXPECT_THAT(check_text(text), HasSubstr("writes; lower the tenants' keys or load"));
+  EXPECT_EQ(check_text(text, Deployment::kProcessesOnDisk), "");
+}
+
 TEST(CheckMemory, CountsStoredDataUnlessItIsOnADisk) {
   const std::string text = "nodes = 18\n[data]\ncold_per_node = '30GB'\ncold_size_scale = 1";
   EXPECT_THAT(check_text(text), HasSubstr("raise data.size_scale or data.cold_size_scale"));
