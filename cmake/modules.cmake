@@ -32,8 +32,9 @@ function(tierq_add_test name)
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name}_test PRIVATE GTest::gmock GTest::gtest_main ${ARGN})
   # NamespaceTest is registered by itself, with the script that creates its network namespace.
+  # CTest cannot read the recorded duration of a test whose name has a space, as the value of a parameter may.
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 TEST_FILTER -NamespaceTest.*
-                       PROPERTIES LABELS ${name})
+                       NO_PRETTY_VALUES PROPERTIES LABELS ${name})
 endfunction()
 
 # Adds every directory below `parent` that has a CMakeLists.txt.
