@@ -337,6 +337,38 @@ TEST_F(UnnoticedRollbackTest, AnUnconfirmedWriteSurvivesOnMembersThatStartWithTh
   EXPECT_EQ(read_value(), "new");
 }
 
+// The commit reaches only the two members without a copy, which drop it. They are rolled back to it after the
+// collection of its shards.
+TEST_F(UnnoticedRollbackTest, AnInterruptedPutOnTwoSnapshotsReplacesNoObject) {
+  shorten_collection();
+  start_and_save_snapshots({7, 8});
+  auto writer = run_task(get_objects().create_object(make_context(), Bytes(kKey), Layout::for_size(3))).value();
+  expect_ok(run_task(writer->write_stripe(0, "new", get_deadline())));
+  run_for(100ms);
+  for (const NodeId node : snapshot_nodes_)
+    cluster_->get_simulator().get_network().add_partition({&cluster_->get_gateway_process(0)},
+                                                          {&cluster_->get_node_process(node)});
+  EXPECT_FALSE(run_task(writer->commit({}, cluster_->get_gateway_process(0).now() + 50ms)).ok());
+  for (const NodeId node : current_nodes_) {
+    cluster_->save_disk_snapshot(node);
+    kill_node(node);
+  }
+  writer.reset();
+  restart_writer();
+  cluster_->heal_partitions();
+  run_for(30s);
+  start_current_volumes();
+  run_for(30s);
+  ASSERT_EQ(read_value(), "old");
+
+  stop_members();
+  for (const NodeId node : snapshot_nodes_) restart_node(node);
+  run_for(10s);
+  for (const NodeId node : current_nodes_) restart_node(node, RestartDisk::kStale);
+  run_for(10s);
+  EXPECT_EQ(read_value(), "old");
+}
+
 TEST_F(UnnoticedRollbackTest, AnUnconfirmedDeleteSurvivesOnLateMembers) {
   shorten_collection();
   start_and_save_snapshots();
@@ -358,6 +390,16 @@ class FormerHolderTest : public UnnoticedRollbackTest {
   Bytes read_after_return() {
     stop_members_and_writer();
     replace_current_members();
+    start_current_volumes();
+    run_for(30s);
+    return read_value();
+  }
+
+  Bytes read_after_unconfirmed_return(const std::function<void()>& before_return = [] {}) {
+    stop_members_and_writer();
+    clear_current_confirmations();
+    replace_current_members();
+    before_return();
     start_current_volumes();
     run_for(30s);
     return read_value();
@@ -400,6 +442,45 @@ TEST_F(FormerHolderTest, HandsOverAnUnconfirmedDelete) {
   start_current_volumes();
   run_for(30s);
   EXPECT_EQ(read_value(), kDeleted);
+}
+
+TEST_F(FormerHolderTest, HandsOverAnUnconfirmedPutWithItsCopy) {
+  start_and_save_snapshots();
+  write_value("new");
+  EXPECT_EQ(read_after_unconfirmed_return(), "new");
+  expect_whole();
+}
+
+// It may be of an interrupted write, which must not replace a readable object.
+TEST_F(FormerHolderTest, HandsOverNoUnconfirmedPutWithoutACopy) {
+  start_and_save_snapshots({7, 8});
+  write_value("new");
+  EXPECT_EQ(read_after_unconfirmed_return(), "old");
+}
+
+TEST_F(FormerHolderTest, HandsOverAnUnconfirmedConditionalDelete) {
+  start_and_save_snapshots();
+  // The other nodes would commit their copies of the proposal.
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+    if (std::ranges::count(snapshot_nodes_, node) + std::ranges::count(current_nodes_, node) > 0) continue;
+    snapshot_nodes_.push_back(node);
+    cluster_->save_disk_snapshot(node);
+  }
+  RequestContext context = make_context();
+  context.expected_version = run_task(get_objects().read_record(context, Bytes(kKey))).value().version;
+  expect_ok(run_task(get_objects().delete_object(context, Bytes(kKey))));
+  EXPECT_EQ(read_after_unconfirmed_return(), kDeleted);
+}
+
+TEST_F(FormerHolderTest, AnUnconfirmedPutUndoesNoLaterConditionalWrite) {
+  start_and_save_snapshots();
+  write_value("new");
+  const Bytes value = read_after_unconfirmed_return([this] {
+    RequestContext context = make_context();
+    context.expected_version = run_task(get_objects().read_record(context, Bytes(kKey))).value().version;
+    expect_ok(run_task(get_objects().delete_object(context, Bytes(kKey))));
+  });
+  EXPECT_EQ(value, kDeleted);
 }
 
 TEST_F(FormerHolderTest, AddsItsCopyToARecordThatAnotherHasHandedOver) {
