@@ -30,6 +30,10 @@ constexpr Duration kRepairOverdueSlack = 2s;
 // the expected duration of the reads, up to this bound.
 constexpr Duration kMaxBackgroundSilence = 2s;
 
+// Without retry budget, a read that has no replacement for its silent nodes waits this long for the next reply. A frame
+// may have been lost, or the shards may have moved.
+constexpr Duration kMaxUnbudgetedWait = 2s;
+
 // A read at a late node is repeated without the retry budget after this many suspect timeouts. Unlike a lookup, it
 // costs disk time, which a merely distant node does not justify.
 constexpr int kLateReadFactor = 10;
@@ -125,7 +129,7 @@ class ReadRound {
                               std::ranges::any_of(reads_, [this](const Read& read) { return may_finish(read); });
       const ShardMask reachable = find_reachable_shards();
       if (reachable.count() < required_count && !contains_all(reachable, sufficient_) && !must_drain &&
-          !may_await_slow_link())
+          !may_await_slow_link() && !must_await_silent_nodes(required_count))
         co_return make_shortage_status(required_count);
     }
     co_return absl::OkStatus();
@@ -142,6 +146,7 @@ class ReadRound {
     ShardHolder holder;
     State state = State::kUnused;
     TimePoint start_time;
+    TimePoint first_check_time;
     TimePoint overdue_time = kNever;
     int mismatch_count = 0;
   };
@@ -179,7 +184,8 @@ class ReadRound {
       if (context_.ticket != nullptr)
         read.overdue_time =
             now + peer.get_round_trip_time() + kOverdueFactor * (read.holder.wait + cost_) + kOverdueSlack;
-      check_time = std::min({check_time, read.overdue_time, now + get_health_check_interval(maps_)});
+      read.first_check_time = now + get_first_check_delay(maps_, read.holder.wait + cost_);
+      check_time = std::min({check_time, read.overdue_time, read.first_check_time});
       ReadShard request{stripe_.get_shard_id(shard_index), disk.index,
                         context_.make_tags(read.holder.prefetch_id == kNoPrefetch ? std::optional(disk) : std::nullopt,
                                            modeled_size_, cost_, now)};
@@ -236,7 +242,9 @@ class ReadRound {
       if (read.state != State::kActive && read.state != State::kOverdue) continue;
       // The disks may have become congested since the read started.
       read.overdue_time = std::max(read.overdue_time, read.start_time + context_.get_min_hedge_delay());
-      if (!check_node_responsive(maps_, node, maps_.get_map().nodes[node].up ? min_silence_ : Duration::zero())) {
+      const bool is_up = maps_.get_map().nodes[node].up;
+      if ((!is_up || now >= std::min(read.first_check_time, read.overdue_time)) &&
+          !check_node_responsive(maps_, node, is_up ? min_silence_ : Duration::zero())) {
         read.state = State::kAbandoned;
       } else if (read.overdue_time > now) {
         check_time = std::min(check_time, read.overdue_time);
@@ -269,6 +277,17 @@ class ReadRound {
     }
     return transfer_time >= get_health_check_interval(maps_) &&
            runtime_.now() - outcome_time_ < kMaxQueuedTransferCount * transfer_time;
+  }
+
+  // Another attempt costs three rounds, and discards the replies that are on their way. If the nodes are silent because
+  // their passes are long, such attempts would keep them so.
+  bool must_await_silent_nodes(std::size_t required_count) {
+    ShardMask expected = shards_.get_mask();
+    for (const Read& read : reads_) {
+      if (may_finish(read)) expected.set(read.holder.location.shard_index);
+    }
+    return (expected.count() >= required_count || contains_all(expected, sufficient_)) &&
+           runtime_.now() - outcome_time_ < kMaxUnbudgetedWait && !maps_.get_retry_budget().try_spend();
   }
 
   [[nodiscard]] ShardMask find_reachable_shards() const {

@@ -13,6 +13,9 @@ namespace {
 
 constexpr Duration kScanInterval = 50ms;
 
+// From the tenant's last request.
+constexpr Duration kStandingClaimLifetime = qos::kPromiseWindow;
+
 constexpr Duration kMinReplyMargin = 4ms;
 constexpr Duration kMaxReplyMargin = 250ms;
 
@@ -68,8 +71,8 @@ std::shared_ptr<ClaimHolder::Entry> ClaimHolder::set_tenant(TenantId tenant, con
   std::shared_ptr<Entry>& entry = entries_[tenant];
   if (!entry) {
     RateLimitSession& session = sessions_[get_shard_index(tenant, sessions_.size())];
-    entry =
-        std::make_shared<Entry>(Entry{.tenant = tenant, .session = &session, .account = &session.get_account(tenant)});
+    entry = std::make_shared<Entry>(Entry{.tenant = tenant, .session = &session});
+    if (is_broker_) entry->account = &session.get_account(tenant);
   }
   const ReplyMargin margin = compute_reply_margin(policy, profile_);
   entry->limit.set_limit(policy.limit.value_or(0), get_burst_units(policy, profile_) - margin.units, runtime_.now());
@@ -88,6 +91,7 @@ void ClaimHolder::update_limit_share(Entry& entry, TimePoint now) const {
   entry.limit_share_update_time = now + kRetryDelay;
   const double nanoseconds = entry.limit.get_units(now) * qos::to_double(profile_.get_unit_cost());
   const double factor = std::exchange(entry.limit_share_nanoseconds, nanoseconds) / nanoseconds;
+  if (entry.account == nullptr) return;
   if (factor < 1) entry.account->scale_history(factor, now);
   // The headroom of a gateway of version 0.6.0 would fill the short intervals.
   if (!maps_.get_map().has_format4()) return;
@@ -122,7 +126,10 @@ ClaimHolder::Entry* ClaimHolder::find_limited_entry(TenantId tenant) {
 
 void ClaimHolder::prepare_charge(Entry& entry, TimePoint now) {
   entry.session->check_lease(now);
-  if (now >= entry.limit_share_update_time) update_limit_share(entry, now);
+  const bool is_first = entry.account == nullptr;
+  if (is_first) entry.account = &entry.session->get_account(entry.tenant);
+  if (is_first || now >= entry.limit_share_update_time) update_limit_share(entry, now);
+  entry.charge_time = now;
   if (std::exchange(entry.is_active, true)) return;
   set_headroom(entry, now);
   active_.push_back({entry.tenant, now});
@@ -172,6 +179,28 @@ void ClaimHolder::set_headroom(Entry& entry, TimePoint now) const {
   if (usage == 0 || std::ranges::min(target) < entry.to_limit_share(profile_.get_unit_cost())) target = {};
   entry.account->set_headroom(
       target, std::max(from_seconds(to_seconds(qos::kProfileStep) * (whole - committed) / committed), kRetryDelay));
+  if (is_broker_) set_standing_claim(entry, now);
+}
+
+// It leaves a successor half of the shortest interval, or the reservation for the time of a failover if that is more.
+void ClaimHolder::set_standing_claim(Entry& entry, TimePoint now) const {
+  qos::LimitShareProfile bounds{};
+  if (entry.brokers.broker_count == 1 && now < entry.charge_time + kStandingClaimLifetime) {
+    const qos::LimitShareProfile& capacities = entry.account->get_capacities();
+    const auto reserved = static_cast<double>(entry.to_limit_share(entry.reserved_price));
+    const Duration lease_extension = entry.session->get_lease_duration(now) - kLeaseDuration;
+    for (std::size_t step = 0; step < qos::kProfileSize; ++step) {
+      // The successor's gateways also hold tokens in advance.
+      const Duration failover_time =
+          std::min(qos::get_step_duration(step), kFailoverTime + lease_extension + qos::kProfileStep) +
+          qos::kProfileStep;
+      const auto reserve =
+          static_cast<LimitShare>(reserved * to_seconds(failover_time) / to_seconds(qos::kPromiseWindow));
+      bounds[step] = std::clamp<LimitShare>(capacities[step] - std::max(reserve, capacities.back() / 2), 0,
+                                            step == 0 ? qos::kWholeLimitShare : bounds[step - 1]);
+    }
+  }
+  entry.account->set_standing_claim(bounds);
 }
 
 void ClaimHolder::scan_tenants() {
