@@ -4,6 +4,8 @@
 #include <openssl/evp.h>
 #include <openssl/hmac.h>
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/codec.h"
 
@@ -15,6 +17,10 @@ Mac compute_handshake_mac(std::string_view secret, MacRole role, const Hello& he
   const auto append_fields = [&](const auto&... fields) { (wire::append_encoded(message, fields), ...); };
   append_fields(role, hello.protocol_version, hello.server_name, hello.nonce, hello.needs_encryption, hello.access_key,
                 challenge.nonce, challenge.server_endpoint, challenge.advertised_address, challenge.is_encrypted);
+  // A relay that raises the number of an earlier release makes the two ends compute different MACs.
+  constexpr std::uint32_t kFirstCoveredReleaseNumber = 8;
+  if (std::min(hello.release_number, challenge.release_number) >= kFirstCoveredReleaseNumber)
+    append_fields(hello.release_number, challenge.release_number);
   return compute_hmac_sha256(secret, message);
 }
 

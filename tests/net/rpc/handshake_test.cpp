@@ -232,6 +232,23 @@ TEST_F(HandshakeTest, QueuedRequestsAreBounded) {
 }
 
 // RFC 4231, test case 2.
+// The mock server changes the number of a client of 0.7.0, which would otherwise pass for upgraded.
+TEST_F(HandshakeTest, ARelayCannotRaiseTheReleaseNumber) {
+  for (const std::uint32_t forwarded_number : {7U, kReleaseNumber}) {
+    Hello hello{.protocol_version = kProtocolVersion, .nonce = Bytes(kNonceSize, 'n'), .release_number = 7};
+    hello.secret_selector = compute_handshake_mac(kSecret, MacRole::kSelector, hello);
+    Hello forwarded_hello = hello;
+    forwarded_hello.release_number = forwarded_number;
+    const RecordingConnection& outbound = forwarded.emplace_back(mock_process.connect(kServerAddress));
+    send_frame(outbound, encode_body(forwarded_hello));
+    const auto challenge = decode_body<Challenge>(outbound.frames.at(0));
+    const int earlier_count = request_count;
+    send_frame(outbound, encode_body(ClientProof{compute_handshake_mac(kSecret, MacRole::kClient, hello, challenge)}));
+    send_frame(outbound, encode_body(PrivateRequest{}));
+    EXPECT_EQ(request_count - earlier_count, forwarded_number == 7 ? 1 : 0);
+  }
+}
+
 TEST(HmacTest, MatchesThePublishedTestVector) {
   const Mac mac = compute_hmac_sha256("Jefe", "what do ya want for nothing?");
   EXPECT_EQ(fmt::format("{:02x}", fmt::join(mac, "")),
