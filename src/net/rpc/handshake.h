@@ -15,8 +15,8 @@ namespace tierq::rpc {
 
 inline constexpr std::size_t kNonceSize = 16;
 
-// The minor version of this release. Releases up to 0.6.0 send no number, which decodes as 0. No MAC covers it, because
-// those releases could not verify that MAC. It grants no access.
+// The minor version of this release. Releases up to 0.6.0 send no number, which decodes as 0. The MACs cover the
+// numbers only if both are at least 8, because earlier releases could not verify that.
 inline constexpr std::uint32_t kReleaseNumber = 8;
 
 using Mac = std::array<std::uint8_t, 32>;
