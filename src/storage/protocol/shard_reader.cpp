@@ -105,7 +105,7 @@ class ReadRound {
         calls_(maps.get_client(), *this) {
     for (const bool is_late : {false, true}) {
       for (const ShardHolder& holder : holders) {
-        if (is_node_late(maps_, holder.location.disk.node) == is_late) reads_.push_back({holder});
+        if (is_node_late(maps_, holder.location.disk.node) == is_late) reads_.push_back({holder, is_late});
       }
     }
   }
@@ -144,8 +144,10 @@ class ReadRound {
 
   struct Read {
     ShardHolder holder;
+    bool is_late = false;  // At the start of the round. A range is then decoded instead.
     State state = State::kUnused;
     TimePoint start_time;
+    TimePoint first_check_time;
     TimePoint overdue_time = kNever;
     int mismatch_count = 0;
   };
@@ -158,7 +160,7 @@ class ReadRound {
     bool has_abandoned = false;
     for (const Read& read : reads_) {
       if (read.state == State::kActive) covered.set(read.holder.location.shard_index);
-      if (read.state == State::kUnused) unused.set(read.holder.location.shard_index);
+      if (read.state == State::kUnused && !read.is_late) unused.set(read.holder.location.shard_index);
       has_overdue = has_overdue || read.state == State::kOverdue;
       has_abandoned = has_abandoned || read.state == State::kAbandoned;
     }
@@ -183,7 +185,8 @@ class ReadRound {
       if (context_.ticket != nullptr)
         read.overdue_time =
             now + peer.get_round_trip_time() + kOverdueFactor * (read.holder.wait + cost_) + kOverdueSlack;
-      check_time = std::min({check_time, read.overdue_time, now + get_health_check_interval(maps_)});
+      read.first_check_time = now + get_first_check_delay(maps_, read.holder.wait + cost_);
+      check_time = std::min({check_time, read.overdue_time, read.first_check_time});
       ReadShard request{stripe_.get_shard_id(shard_index), disk.index,
                         context_.make_tags(read.holder.prefetch_id == kNoPrefetch ? std::optional(disk) : std::nullopt,
                                            modeled_size_, cost_, now)};
@@ -240,7 +243,9 @@ class ReadRound {
       if (read.state != State::kActive && read.state != State::kOverdue) continue;
       // The disks may have become congested since the read started.
       read.overdue_time = std::max(read.overdue_time, read.start_time + context_.get_min_hedge_delay());
-      if (!check_node_responsive(maps_, node, maps_.get_map().nodes[node].up ? min_silence_ : Duration::zero())) {
+      const bool is_up = maps_.get_map().nodes[node].up;
+      if ((!is_up || now >= std::min(read.first_check_time, read.overdue_time)) &&
+          !check_node_responsive(maps_, node, is_up ? min_silence_ : Duration::zero())) {
         read.state = State::kAbandoned;
       } else if (read.overdue_time > now) {
         check_time = std::min(check_time, read.overdue_time);
@@ -258,8 +263,12 @@ class ReadRound {
   }
 
   [[nodiscard]] bool is_stalled_at_late_node(const Read& read, TimePoint now) const {
-    return now - read.start_time >= kLateReadFactor * get_suspect_timeout(maps_) &&
-           is_node_late(maps_, read.holder.location.disk.node);
+    const Duration duration = now - read.start_time;
+    if (duration < kLateReadFactor * get_suspect_timeout(maps_)) return false;
+    // A congested node may have answered its last lookups promptly.
+    const bool are_others_done =
+        shards_.get_mask().any() && outcome_time_ > read.start_time && outcome_time_ - read.start_time < duration / 4;
+    return are_others_done || is_node_late(maps_, read.holder.location.disk.node);
   }
 
   // On a slow link, the abandoned replies are probably queued behind the others. Another attempt would queue behind

@@ -4,6 +4,7 @@
 #include <deque>
 #include <optional>
 
+#include "scheduling/share/rate_limit/rate_limit_client.h"
 #include "scheduling/share/share_cluster.h"
 
 namespace tierq::test {
@@ -65,6 +66,16 @@ TEST(BrokerTest, LimitsAddAboutOneCallPerRequestAndFewRequestsWait) {
   EXPECT_LT(measurement.waited_fraction, 0.05);
 }
 
+// The small tenants' headroom often does not fit, although their requests do.
+TEST(BrokerTest, TheIoHidesARoundTripToTheBroker) {
+  std::deque<TestTenant> tenants = make_tenants(/*has_limits=*/true);
+  for (TestTenant& tenant : tenants) tenant.service_time = 120ms;
+  ShareCluster cluster({.gateway_count = kGatewayCount}, tenants);
+  cluster.get_simulator().get_network().set_config({.latency = 10ms});
+  cluster.run_for(2s);
+  EXPECT_LT(measure_period(cluster, 4s).waited_fraction, 0.05);
+}
+
 TEST(BrokerTest, ADelayAddsFewCalls) {
   ShareCluster cluster({.gateway_count = kGatewayCount}, make_tenants(/*has_limits=*/true));
   cluster.run_for(2s);
@@ -110,6 +121,30 @@ TEST(BrokerTest, GatewaysLeaveASlowBroker) {
   EXPECT_LT(measure_period(cluster, 3s).waited_fraction, 0.2);
 }
 
+TEST(BrokerTest, ATenantOnAllBrokersIsServedAtLongRoundTrips) {
+  ShareCluster cluster({.gateway_count = 12}, {{.policy = {.reservation = 200, .limit = 200}, .load = 8}});
+  cluster.get_simulator().get_network().set_config({.latency = 50ms});
+  cluster.run_for(8s);
+  const TenantHistory& history = cluster.get_tenants()[0].history;
+  EXPECT_GT(history.sum_completions(0s, 8s), 0.8 * history.sum_arrivals());
+}
+
+// The first request runs for 8 s, and its price almost fills the shortest interval of the limit.
+TEST(BrokerTest, LongRequestsDoNotKeepTheTokensThatOtherGatewaysNeed) {
+  TestTenant tenant{.policy = {.limit = 200}, .load = 150};
+  tenant.is_on = [](std::size_t gateway, Duration time) { return time >= 2s && gateway == 1; };
+  ShareCluster cluster({.gateway_count = 12}, {tenant});
+  cluster.run_for(1s);
+  share::RateLimitClient client(1, cluster.get_maps(cluster.get_gateway_host(0)));
+  client.set_tenant(1, tenant.policy);
+  cluster.run_for(500ms);
+  share::RateLimitClient::PendingRequest request;
+  client.add_pending_request(1, 360 * cluster.get_map().disk_profile.get_unit_cost(), request);
+  cluster.run_for(8s);
+  const TenantHistory& history = cluster.get_tenants()[0].history;
+  EXPECT_GT(history.sum_completions(0s, cluster.now()), 0.95 * history.sum_arrivals());
+}
+
 TEST(BrokerTest, ALargeClusterServesItsTenantsAtRoundTripsNearASecond) {
   ShareCluster cluster(
       {.node_count = kGroupSize, .gateway_count = kGatewayCount, .group_count = 2 * share::kGroupCountPerClaimGroup},
@@ -118,6 +153,17 @@ TEST(BrokerTest, ALargeClusterServesItsTenantsAtRoundTripsNearASecond) {
   cluster.get_simulator().get_network().set_config({.latency = 400ms, .jitter = 100ms});
   cluster.run_for(10s);
   EXPECT_GT(measure_period(cluster, 4s).completed_fraction, 0.9);
+}
+
+// A renewal takes nine calls, and every other one is skipped.
+TEST(BrokerTest, ManyGatewaysRenewTheirLeasesLessOften) {
+  constexpr std::size_t kLargeGatewayCount = 70;
+  ShareCluster cluster({.gateway_count = kLargeGatewayCount}, {{.policy = {.limit = 100}, .load = 1e-6}});
+  cluster.run_for(2s);
+  const rpc::Client& client = cluster.get_maps(cluster.get_gateway_host(0)).get_client();
+  const std::uint64_t earlier_count = client.get_call_count();
+  cluster.run_for(4s);
+  EXPECT_LT(client.get_call_count() - earlier_count, 4 * 3 * kGroupSize);
 }
 
 TEST(BrokerTest, AGatewayRenewsOneLeaseWhateverTheGroupCount) {

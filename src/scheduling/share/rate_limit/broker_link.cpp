@@ -15,7 +15,7 @@ constexpr Duration kMinSilenceTimeout = 30ms;
 // The longest that the demand of a running request waits for others to share its message.
 constexpr Duration kMaxBatchDelay = 25ms;
 
-// A prefetch is returned if the tenant has had no request for this long.
+// Tokens that were acquired early are returned if none of the tenant's requests has begun or ended for this long.
 constexpr Duration kPrefetchLifetime = 2 * kRenewalInterval;
 
 // A broker that is much slower than the other members for the first of these is avoided for one to two of the
@@ -102,7 +102,7 @@ void BrokerLink::end_session(TimePoint now) {
 void BrokerLink::set_demand(TenantId tenant, const TokenDemand& demand, TimePoint now) {
   Flow& flow = activate_flow(tenant, now);
   flow.demand = demand;
-  flow.demand_time = now;
+  flow.demand_expiry = now + kPrefetchLifetime + (4 * round_trip_time_);
   schedule_exchange(now + kRenewalInterval);
   schedule_demand(flow, now);
 }
@@ -169,8 +169,7 @@ bool BrokerLink::is_exhausted(TenantId tenant, TimePoint now) const {
 bool BrokerLink::update_report(Flow& flow, TimePoint now) {
   TokenFlow& report = flow.report;
   const Cost required_price = flow.get_required_price(now);
-  const bool may_prefetch = !flow.is_exhausted(now) && flow.demand_time > now - kPrefetchLifetime;
-  const Cost prefetch_price = may_prefetch ? flow.demand.prefetch_price : Cost{};
+  const Cost prefetch_price = flow.may_acquire_early(now) ? flow.demand.prefetch_price : Cost{};
   // Parts of a price at many gateways could fill the limit, and pay for no reply.
   const Cost kept_price =
       flow.get_balance() < flow.demand.first_price ? Cost{} : required_price + (prefetch_price * 3 / 2);
@@ -183,6 +182,8 @@ bool BrokerLink::update_report(Flow& flow, TimePoint now) {
   // The broker may still serve a demand until it has acknowledged its end.
   if (report.required_total > flow.granted_total) flow.change_sequence = sequence_ + 1;
   report.is_under_limit = flow.demand.is_under_limit;
+  report.limit = flow.demand.limit;
+  report.burst = flow.demand.burst;
   report.has_waiting_reply = flow.demand.waiting_price > balance;
   report.required_total = used_total + required_price;
   report.first_total = flow.demand.first_price > balance
@@ -218,7 +219,7 @@ bool BrokerLink::is_slower_than_group() const {
          !is_faster(maps_.get_map().groups[group_].disks[slot_]);
 }
 
-// One request may follow an unanswered one after two round trips, since the broker may hold that one. Each further
+// One request may follow an unanswered one after half a round trip, since the broker may hold that one. Each further
 // request, like each after a failure, waits twice as long as the last.
 void BrokerLink::update_timer() {
   const auto unanswered_count =
@@ -228,7 +229,7 @@ void BrokerLink::update_timer() {
   const Duration delay =
       backoff_count == 0
           ? interval / 8
-          : std::min(std::max(interval, 2 * round_trip_time_) * (1 << std::min(backoff_count - 1, kMaxBackoffExponent)),
+          : std::min(std::max(interval, round_trip_time_ / 2) * (1 << std::min(backoff_count - 1, kMaxBackoffExponent)),
                      std::max(2 * kRenewalInterval, round_trip_time_ / 2));
   TimePoint time = due_time_;
   if (!active_flows_.empty() && sequence_ >= first_sequence_) {
@@ -271,12 +272,34 @@ void BrokerLink::send_exchange() {
   update_timer();
 }
 
+void BrokerLink::accept_grants(const Call& call, const ExchangeTokens::Reply& reply, TimePoint now) {
+  incarnation_ = reply.incarnation;
+  acknowledged_sequence_ = std::max(acknowledged_sequence_, call.sequence);
+  if (reply.lease > Duration{})
+    session_expiry_ = lease_expiry_ = std::max(lease_expiry_, call.send_time + std::min(reply.lease, max_lease_));
+  for (std::size_t position = 0; position < call.tenants.size(); ++position) {
+    const TokenGrant& grant = reply.grants[position];
+    Flow& flow = flows_.at(call.tenants[position]);
+    if (grant.is_exhausted) flow.exhaustion_time = now;
+    if (grant.granted_total > flow.granted_total) {
+      flow.granted_total = grant.granted_total;
+      if (!std::exchange(flow.is_active, true)) active_flows_.push_back(&flow);
+    }
+    if (flow.demand.waiting_price > Cost{} && flow.get_balance() >= flow.demand.first_price)
+      hooks_.on_grant(call.tenants[position]);
+    // The broker has queued the demand, and answers the next request when it can meet it.
+    if (call.sequence == sequence_ && flow.granted_total < flow.report.required_total &&
+        flow.get_balance() < flow.get_required_price(now)) {
+      schedule_demand(flow, now);
+    }
+  }
+}
+
 void BrokerLink::accept_outcome(std::uint32_t index, Result<ExchangeTokens::Reply>&& reply) {
   const TimePoint now = runtime_.now();
   const Call& call = calls_[index];
   if (reply.ok()) answered_time_ = std::max(answered_time_, call.send_time);
   if (index == kCallCount) return;
-  check_lease(now);
   answered_sequence_ = std::max(answered_sequence_, call.sequence);
   const bool is_lost =
       reply.ok() && (reply->incarnation == 0 || (incarnation_ != 0 && reply->incarnation != incarnation_));
@@ -295,29 +318,12 @@ void BrokerLink::accept_outcome(std::uint32_t index, Result<ExchangeTokens::Repl
 
   if (call.sequence < first_sequence_ || !reply.ok()) {
     // The next request repeats all that this one had.
-  } else if (is_lost) {
-    end_session(now);
+  } else if (is_lost || now >= session_expiry_) {
+    // The timer ends the session, because that may start calls.
+    session_expiry_ = due_time_ = now;
+    lease_expiry_ = TimePoint::min();
   } else if (reply->grants.size() == call.tenants.size()) {
-    incarnation_ = reply->incarnation;
-    acknowledged_sequence_ = std::max(acknowledged_sequence_, call.sequence);
-    if (reply->lease > Duration{})
-      session_expiry_ = lease_expiry_ = std::max(lease_expiry_, call.send_time + std::min(reply->lease, max_lease_));
-    for (std::size_t position = 0; position < call.tenants.size(); ++position) {
-      const TokenGrant& grant = reply->grants[position];
-      Flow& flow = flows_.at(call.tenants[position]);
-      if (grant.is_exhausted) flow.exhaustion_time = now;
-      if (grant.granted_total > flow.granted_total) {
-        flow.granted_total = grant.granted_total;
-        if (!std::exchange(flow.is_active, true)) active_flows_.push_back(&flow);
-      }
-      if (flow.demand.waiting_price > Cost{} && flow.get_balance() >= flow.demand.first_price)
-        hooks_.on_grant(call.tenants[position]);
-      // The broker has queued the demand, and answers the next request when it can meet it.
-      if (call.sequence == sequence_ && flow.granted_total < flow.report.required_total &&
-          flow.get_balance() < flow.get_required_price(now)) {
-        schedule_demand(flow, now);
-      }
-    }
+    accept_grants(call, *reply, now);
   }
   update_timer();
 }

@@ -123,12 +123,22 @@ void LimitBroker::settle_tokens(TenantEntry* tenant, Flow& flow, Cost price,
                                        time + kCompletionTimeStep - (time.time_since_epoch() % kCompletionTimeStep));
 }
 
+// The next version of the table replaces the policy.
+void LimitBroker::lower_limit(TenantEntry& tenant, const TokenFlow& report) {
+  const double limit = tenant.policy.limit.value_or(0);
+  if (!(report.limit > 0) || (report.limit >= limit && report.burst >= tenant.policy.burst)) return;
+  tenant.policy.limit = std::min(limit, report.limit);
+  tenant.policy.burst = std::clamp(report.burst, Duration{}, tenant.policy.burst);
+  claims_.set_tenant(report.tenant, tenant.policy);
+}
+
 void LimitBroker::apply_report(Session& session, const TokenFlow& report) {
   Flow& flow = session.flows[report.tenant];
   const TokenFlow previous = std::exchange(flow.report, report);
   const auto entry = tenants_.find(report.tenant);
   TenantEntry* tenant = entry == tenants_.end() ? nullptr : &entry->second;
   const bool is_limited = tenant != nullptr && tenant->policy.limit;
+  if (is_limited && session.policy_version > table_.get_version()) lower_limit(*tenant, report);
   if (const Cost debt = report.spent_total + report.returned_total - flow.granted_total; debt > Cost{}) {
     flow.granted_total += debt;
     if (is_limited) {
@@ -153,7 +163,7 @@ void LimitBroker::apply_report(Session& session, const TokenFlow& report) {
   if (!tenant->queue.empty()) {
     waiting_tenants_.insert(report.tenant);
     schedule_retry(*tenant);
-  } else if (report.prefetch_total > flow.granted_total && !tenant->claim->account->was_exhausted(runtime_.now())) {
+  } else if (report.prefetch_total > flow.granted_total && !tenant->claim->account->was_blocked(runtime_.now())) {
     grant_spare_tokens(*tenant, session, flow, report.prefetch_total, 2);
   }
 }
@@ -188,12 +198,12 @@ void LimitBroker::serve_queue(TenantEntry& tenant) {
     Flow& flow = session->flows[claim.tenant];
     // A gateway that still waits repeats its demand. Running requests take nothing that finished ones lack.
     if (tenant.policy.limit && flow.queued_price > Cost{} && session->arrival_time > now - (session->lease / 2) &&
-        (flow.report.has_waiting_reply || !claim.account->was_exhausted(now))) {
+        (flow.report.has_waiting_reply || !claim.account->was_blocked(now))) {
       const Cost first_price = flow.report.first_total - flow.granted_total;
       if (claim_session_.is_stale(now) || (first_price > Cost{} && !try_grant(tenant, *session, flow, first_price)))
         return;
       grant_spare_tokens(tenant, *session, flow, flow.report.required_total,
-                         claim.account->was_exhausted(now) ? tenant.queue.size() : 1);
+                         claim.account->was_blocked(now) ? tenant.queue.size() : 1);
     }
     claim.waiting_price -= std::exchange(flow.queued_price, {});
     flow.is_queued = false;
@@ -285,7 +295,7 @@ void LimitBroker::send_reply(Session& session, const Call& call) {
     const TenantEntry* tenant = find_limited_tenant(id);
     flow.replied_total = flow.granted_total;
     reply.grants.push_back({.granted_total = flow.granted_total,
-                            .is_exhausted = tenant != nullptr && tenant->claim->account->was_exhausted(now)});
+                            .is_exhausted = tenant != nullptr && tenant->claim->account->was_blocked(now)});
   }
   call.responder.send_reply(reply);
 }

@@ -75,6 +75,7 @@ void RateLimitClient::set_tenant(TenantId tenant, const TenantPolicy& policy) {
   entry->claim = claims_.set_tenant(tenant, policy);
   if (policy.limit || entry->limit) tokens_.set_tenant(tenant, entry->claim->brokers);
   entry->limit = policy.limit;
+  entry->burst = policy.burst;
   claims_.get_session(0).start_renewals();
   notify_waiters(tenant);
 }
@@ -114,7 +115,9 @@ void RateLimitClient::update_demand(const Entry& entry) {
   tokens_.set_demand(entry.claim->tenant, {.first_price = std::min(entry.first_price, waiting_price),
                                            .waiting_price = waiting_price,
                                            .expected_price = entry.expected_price,
-                                           .is_under_limit = entry.claim->share > 0});
+                                           .is_under_limit = entry.claim->share > 0,
+                                           .limit = *entry.limit,
+                                           .burst = entry.burst});
 }
 
 bool RateLimitClient::try_charge_limit_share(TenantId tenant, Cost price, double share, bool overtakes) {
@@ -183,9 +186,9 @@ Task<bool> RateLimitClient::wait_in_queue(const Entry& entry, WaitQueue& queue, 
     const TimePoint now = runtime_.now();
     if (now >= deadline) co_return false;
     // A refused increase is requested again only by another attempt.
-    co_await signal.wait_until(
-        is_first ? std::min({deadline, now + kRetryDelay, entry.claim->account->get_bucket().get_next_expiry(now)})
-                 : deadline);
+    const RateLimitAccount* account = entry.claim->account;
+    const TimePoint expiry = account == nullptr ? kNever : account->get_bucket().get_next_expiry(now);
+    co_await signal.wait_until(is_first ? std::min({deadline, now + kRetryDelay, expiry}) : deadline);
   }
   co_return true;
 }
@@ -216,7 +219,7 @@ bool RateLimitClient::lacks_limit_share(const Entry& entry, TimePoint deadline) 
     const TenantId tenant = entry.claim->tenant;
     return tokens_.is_exhausted(tenant) && entry.pending_price >= tokens_.estimate_spending(tenant, end_time - now);
   }
-  if (!entry.claim->session->has_lease()) return true;
+  if (!entry.claim->session->has_lease() || entry.claim->account == nullptr) return true;
   const qos::LimitBucket& bucket = entry.claim->account->get_bucket();
   const LimitShare expiring = bucket.get_usage(now) - bucket.get_usage(end_time);
   return entry.claim->account->was_exhausted(now) && entry.claim->to_limit_share(entry.pending_price) >= expiring;
@@ -245,8 +248,8 @@ void RateLimitClient::add_pending_request(TenantId tenant, Cost price, PendingRe
 
 Duration RateLimitClient::get_limit_delay(TenantId tenant) {
   const Entry* entry = find_limited_entry(tenant);
-  const LimitShare excess =
-      entry == nullptr ? 0 : entry->claim->account->get_bucket().get_usage(runtime_.now()) - qos::kWholeLimitShare;
+  if (entry == nullptr || entry->claim->account == nullptr) return {};
+  const LimitShare excess = entry->claim->account->get_bucket().get_usage(runtime_.now()) - qos::kWholeLimitShare;
   // All usage leaves the window within its length.
   return from_seconds(to_seconds(qos::kPromiseWindow) *
                       std::clamp(static_cast<double>(excess) / qos::kWholeLimitShare, 0.0, 1.0));

@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "base/codec.h"
+#include "control/client/controller_link.h"
 #include "control/client/messages.h"
 #include "control/client/tenant_client.h"
 #include "control/placement/map_checks.h"
@@ -187,6 +188,23 @@ TEST_F(FailoverTest, ReplacesAPausedLeaderWithin750Milliseconds) {
     process.pause();
     EXPECT_TRUE(wait_until([&] { return find_leader().has_value(); }, 750ms));
     process.resume();
+  }
+}
+
+TEST_F(FailoverTest, ASearchFindsTheLeaderWithinTwoSecondsOfAPartitionsEnd) {
+  start_cluster(12);
+  for (int round = 0; round < 40; ++round) {
+    SimProcess& process = simulator_.add_process("gateway" + std::to_string(round));
+    rpc::Client client(process, access_.cluster_secret);
+    const MapClient maps(client, access_);
+    simulator_.run_for(1s);
+    for (const ControllerHost& host : controllers_) simulator_.get_network().add_partition({&process}, {host.process});
+    simulator_.run_for(5s + round * 200ms);
+    ASSERT_TRUE(maps.get_controller_link().is_searching());
+    simulator_.get_network().heal_partitions();
+    const ControllerLink& link = maps.get_controller_link();
+    EXPECT_TRUE(wait_until([&] { return !link.is_searching() && link.get_leader_time() != TimePoint::min(); }, 2s))
+        << round;
   }
 }
 
