@@ -40,7 +40,7 @@ A delay now counts only if it is twice that of the slowest sixth of the nodes, o
 
 **The congestion campaign** failed for 2 of seeds 1-60, and for none of seeds 1-120 before. Both were ranges, which insisted on their data shard at a congested node. With that fixed, 6 of 120 failed:
 a read took a late member as its sixth holder and had nothing to replace it with, although substitutes had further shards. It now leaves that member out, and so locates them. Seeds 1-200 then passed.
-Seeds 1-25 of `faults`, `availability`, `outages`, `races`, `interruptions`, `partitions`, `volumes`, `garbage`, `protection` and `zones` passed before these two fixes.
+Seeds 1-25 of `faults`, `availability`, `outages`, `races`, `interruptions`, `partitions`, `volumes`, `garbage`, `protection` and `zones` passed before these two fixes. Seeds 1-25 of ten parts, `congestion` among them, pass on the final code.
 
 **A changed test.** `RepairTest.OnlyActiveDiskOfALateNode*` needs a late node under load, and the gateway now avoids such a node. Its figure for seeds 1-14 rose from 1.45-1.91 to 1.73-2.04, with a bound of 2. It now makes three nodes late, which gives 1.34-1.88.
 

@@ -21,7 +21,7 @@ They would save 1.26 calls, and four members 0.63. Any three members include one
 | 5 | Safe without any clock while at most four members are cut off. |
 
 The third row is the best that fewer than five can do. A group must go on without four of its members. If those and a gateway are frozen meanwhile, their state is as if no time had passed, so a read that hears only them returns the old value.
-Today that takes five members and a gateway, and only after a salvage. A rack may hold three members and a gateway. So five is the least number that keeps the [assumptions about clocks](../docs/developers/failures.md#clocks).
+Today that takes five members and a gateway. A rack may hold three members and a gateway. So five is the least number that keeps the [assumptions about clocks](../docs/developers/failures.md#clocks).
 The replay after a rollback also stops at five members, and would need seven.
 
 ## Fewer members in the other rounds
