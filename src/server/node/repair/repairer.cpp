@@ -5,22 +5,19 @@
 
 #include "net/rpc/call.h"
 #include "runtime/completion.h"
-#include "storage/protocol/node_health.h"
 #include "storage/protocol/record_reader.h"
 #include "storage/protocol/stripe_spread.h"
 
 namespace tierq {
 namespace {
 
-// For each target disk. The rebuild of a stripe keeps six source disks busy, so a few leave no disk without repair I/O.
-constexpr std::size_t kMaxRebuildCount = 3;
-
-// The other workers are for copies, which have one source and spend most of their time on the network, and for
-// a slot that `precedes_rebuild`, whose sources must always find one of its reads queued.
-constexpr std::size_t kRepairWorkerCount = 8;
-
-// A move has one source, which serves it at a small share of its time.
+// For each target disk. A rebuild keeps six source disks busy, so a few leave no disk without repair I/O. A copy has
+// one source, which serves it at a small share of its time.
+constexpr std::size_t kRepairWorkerCount = 3;
 constexpr std::size_t kRebalanceWorkerCount = 12;
+
+// For a disk with a slot that `precedes_rebuild`, whose sources must always find one of its reads queued.
+constexpr std::size_t kUrgentWorkerCount = 8;
 
 // The reads of an urgent slot have `kUrgentWeight * kUrgencyFactor ^ urgency`, which exceeds the weight of any backlog.
 // The sources bound the ratio of two weights, so other slots do not starve.
@@ -36,9 +33,6 @@ constexpr Duration kMoveDelay = 2s;
 // A background I/O may wait for this multiple of its own duration, behind other background I/O and at a small share.
 constexpr int kTimeoutFactor = 2000;
 constexpr Duration kMinTimeout = 20s;
-
-// A substitute that is silent for longer is not asked for its copy before the members.
-constexpr Duration kMaxSubstituteSilence = 2s;
 
 // A copy saves five reads, so it is used unless it would take this many times as long as decoding.
 constexpr int kMaxCopyDelayFactor = 2;
@@ -180,24 +174,20 @@ void Repairer::start_workers() {
   for (WorkerPool& pool : pools_) {
     // On a full disk, `take_job` also delays the repair of groups that have no missing key yet.
     if (node_.memberships.get_repair_groups().empty() && !node_.disks.is_full(pool.disk_index)) continue;
-    fill_pool(pool);
-  }
-}
-
-void Repairer::fill_pool(WorkerPool& pool) {
-  while (pool.worker_count < (pool.is_rebalancing ? kRebalanceWorkerCount : kRepairWorkerCount)) {
-    std::optional<Job> job = take_job(pool);
-    if (!job) break;
-    ++pool.worker_count;
-    tasks_.spawn(run_worker(pool, std::move(*job)));
+    while (pool.worker_count < (pool.is_rebalancing ? kRebalanceWorkerCount : kUrgentWorkerCount)) {
+      std::optional<Job> job = take_job(pool, pool.worker_count);
+      if (!job) break;
+      ++pool.worker_count;
+      tasks_.spawn(run_worker(pool, std::move(*job)));
+    }
   }
 }
 
 // The least redundant groups go first. Among equals the workers spread out, longest backlog first, so that all groups
 // finish together and their source disks stay in use until the end.
-std::optional<Repairer::Job> Repairer::take_job(const WorkerPool& pool) {
+std::optional<Repairer::Job> Repairer::take_job(const WorkerPool& pool, std::size_t busy_count) {
   const ClusterMap& map = node_.maps.get_map();
-  const bool needs_urgency = !pool.is_rebalancing && pool.rebuild_count >= kMaxRebuildCount;
+  const bool needs_urgency = !pool.is_rebalancing && busy_count >= kRepairWorkerCount;
   const auto get_rank = [&](const Membership& membership) {
     return std::tuple(compute_urgency(map, membership), membership.lost_slot_count,
                       -static_cast<std::ptrdiff_t>(membership.repair_worker_count), membership.missing_bytes);
@@ -259,17 +249,13 @@ std::optional<Bytes> Repairer::advance_cursor(Membership& membership) const {
 }
 
 Task<> Repairer::run_worker(WorkerPool& pool, Job first_job) {
-  for (std::optional<Job> job = std::move(first_job); job; job = take_job(pool)) {
+  for (std::optional<Job> job = std::move(first_job); job; job = take_job(pool, pool.worker_count - 1)) {
     Membership& membership = *job->membership;
     KeyRepair& repair = *job->repair;
     if (job->stripe) {
       const StripeRef stripe{repair.key, repair.record, *job->stripe};
-      const bool is_copy = repair.record.layout.is_small() || !list_substitute_copies(membership, stripe).empty();
-      pool.rebuild_count += is_copy ? 0 : 1;
-      if (is_copy) fill_pool(pool);
       const Outcome outcome = co_await (node_.disks.is_full(pool.disk_index) ? restore_on_substitute(membership, stripe)
                                                                              : restore_shard(membership, stripe));
-      pool.rebuild_count -= is_copy ? 0 : 1;
       if (!outcome.ok()) repair.unclaimed_stripes.clear();
       repair.status.Update(outcome.status());
       if (const std::optional<Shortage> shortage = outcome.value_or(std::nullopt)) {
@@ -351,23 +337,6 @@ std::uint8_t Repairer::get_shard_index(const Membership& membership, const Strip
   return node_.memberships.locate_key(stripe.key).get_shard_index(membership.slot);
 }
 
-// An older record may name an earlier member, which has deleted the shard since.
-ShardHolders Repairer::list_substitute_copies(const Membership& membership, const StripeRef& stripe) const {
-  const ClusterMap& map = node_.maps.get_map();
-  ShardHolders copies;
-  if (stripe.record.version.epoch < membership.membership_interval.join_epoch ||
-      is_plain_move(map, membership, stripe.key))
-    return copies;
-  const std::uint8_t shard_index = get_shard_index(membership, stripe);
-  for (const ShardLocation& location : stripe.record.locations) {
-    const NodeId node = location.disk.node;
-    if (location.shard_index == shard_index && node != node_.config.id && map.has_disk(location.disk) &&
-        map.is_disk_up(location.disk) && check_node_responsive(node_.maps, node, kMaxSubstituteSilence))
-      copies.push_back({location});
-  }
-  return copies;
-}
-
 IoTags Repairer::make_write_tags(const StripeRef& stripe, IoClass io_class) const {
   const std::uint64_t modeled_size = stripe.record.layout.get_modeled_shard_size(stripe.stripe);
   const Cost cost = node_.maps.get_map().disk_profile.get_io_cost(modeled_size);
@@ -390,12 +359,6 @@ Task<Repairer::Outcome> Repairer::restore_shard(const Membership& membership, St
   const std::uint8_t shard_index = get_shard_index(membership, stripe);
   const std::uint64_t modeled_size = layout.get_modeled_shard_size(stripe.stripe);
   const Cost cost = node_.maps.get_map().disk_profile.get_io_cost(modeled_size);
-
-  // Writers avoid a node whose link is slow, so it must not need a call to every member for each shard that it missed.
-  if (ShardHolders copies = list_substitute_copies(membership, stripe); !copies.empty()) {
-    Result<Shard> shard = co_await read_shard(membership, stripe, std::move(copies), IoClass::kRepair);
-    if (shard.ok()) co_return co_await store_shard(membership, stripe, *std::move(shard), IoClass::kRepair);
-  }
 
   // The one source of a drain has a long queue in the class of its copies, which decoding can bypass.
   const bool is_drain = is_draining_move(node_.maps.get_map(), membership, stripe.key);

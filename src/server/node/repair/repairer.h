@@ -38,12 +38,12 @@ class Repairer {
     std::uint8_t disk_index = 0;
     bool is_rebalancing = false;
     std::size_t worker_count = 0;
-    std::size_t rebuild_count = 0;  // The jobs in progress that are expected to decode their shard.
   };
 
   void start_workers();
-  void fill_pool(WorkerPool& pool);
-  std::optional<Job> take_job(const WorkerPool& pool);
+
+  // `busy_count` is the number of the pool's workers that have a job.
+  std::optional<Job> take_job(const WorkerPool& pool, std::size_t busy_count);
 
   bool start_next_key(Membership& membership, const WorkerPool& pool);
   std::optional<Bytes> advance_cursor(Membership& membership) const;
@@ -64,10 +64,6 @@ class Repairer {
   Task<Result<Shard>> read_shard(const Membership& membership, StripeRef stripe, ShardHolders holders,
                                  IoClass io_class);
   [[nodiscard]] std::uint8_t get_shard_index(const Membership& membership, const StripeRef& stripe) const;
-
-  // The substitutes that the writer of `stripe` used for the member's shard, if they are up.
-  [[nodiscard]] ShardHolders list_substitute_copies(const Membership& membership, const StripeRef& stripe) const;
-
   [[nodiscard]] IoTags make_write_tags(const StripeRef& stripe, IoClass io_class) const;
 
   NodeState node_;
