@@ -11,13 +11,15 @@
 namespace tierq {
 namespace {
 
-// For each target disk. A rebuild keeps six source disks busy, so a few leave no disk without repair I/O. A copy has
-// one source, which serves it at a small share of its time.
-constexpr std::size_t kRepairWorkerCount = 3;
-constexpr std::size_t kRebalanceWorkerCount = 12;
+// For each target disk. The rebuild of a stripe keeps six source disks busy, so a few leave no disk without repair I/O.
+constexpr std::size_t kMaxRebuildCount = 3;
 
-// For a disk with a slot that `precedes_rebuild`, whose sources must always find one of its reads queued.
-constexpr std::size_t kUrgentWorkerCount = 8;
+// The other workers are for small objects while those wait for the network rather than for the disk, and for
+// a slot that `precedes_rebuild`, whose sources must always find one of its reads queued.
+constexpr std::size_t kRepairWorkerCount = 8;
+
+// A move has one source, which serves it at a small share of its time.
+constexpr std::size_t kRebalanceWorkerCount = 12;
 
 // The reads of an urgent slot have `kUrgentWeight * kUrgencyFactor ^ urgency`, which exceeds the weight of any backlog.
 // The sources bound the ratio of two weights, so other slots do not starve.
@@ -174,12 +176,16 @@ void Repairer::start_workers() {
   for (WorkerPool& pool : pools_) {
     // On a full disk, `take_job` also delays the repair of groups that have no missing key yet.
     if (node_.memberships.get_repair_groups().empty() && !node_.disks.is_full(pool.disk_index)) continue;
-    while (pool.worker_count < (pool.is_rebalancing ? kRebalanceWorkerCount : kUrgentWorkerCount)) {
-      std::optional<Job> job = take_job(pool, pool.worker_count);
-      if (!job) break;
-      ++pool.worker_count;
-      tasks_.spawn(run_worker(pool, std::move(*job)));
-    }
+    fill_pool(pool);
+  }
+}
+
+void Repairer::fill_pool(WorkerPool& pool) {
+  while (pool.worker_count < (pool.is_rebalancing ? kRebalanceWorkerCount : kRepairWorkerCount)) {
+    std::optional<Job> job = take_job(pool, pool.worker_count);
+    if (!job) break;
+    ++pool.worker_count;
+    tasks_.spawn(run_worker(pool, std::move(*job)));
   }
 }
 
@@ -187,7 +193,9 @@ void Repairer::start_workers() {
 // finish together and their source disks stay in use until the end.
 std::optional<Repairer::Job> Repairer::take_job(const WorkerPool& pool, std::size_t busy_count) {
   const ClusterMap& map = node_.maps.get_map();
-  const bool needs_urgency = !pool.is_rebalancing && busy_count >= kRepairWorkerCount;
+  const bool is_disk_backlogged = node_.disks.get_disk(pool.disk_index).get_repair_count() >= kMaxRebuildCount;
+  const bool needs_urgency =
+      !pool.is_rebalancing && (is_disk_backlogged ? busy_count : pool.rebuild_count) >= kMaxRebuildCount;
   const auto get_rank = [&](const Membership& membership) {
     return std::tuple(compute_urgency(map, membership), membership.lost_slot_count,
                       -static_cast<std::ptrdiff_t>(membership.repair_worker_count), membership.missing_bytes);
@@ -254,8 +262,12 @@ Task<> Repairer::run_worker(WorkerPool& pool, Job first_job) {
     KeyRepair& repair = *job->repair;
     if (job->stripe) {
       const StripeRef stripe{repair.key, repair.record, *job->stripe};
+      const bool is_copy = repair.record.layout.is_small();
+      pool.rebuild_count += is_copy ? 0 : 1;
+      if (is_copy) fill_pool(pool);
       const Outcome outcome = co_await (node_.disks.is_full(pool.disk_index) ? restore_on_substitute(membership, stripe)
                                                                              : restore_shard(membership, stripe));
+      pool.rebuild_count -= is_copy ? 0 : 1;
       if (!outcome.ok()) repair.unclaimed_stripes.clear();
       repair.status.Update(outcome.status());
       if (const std::optional<Shortage> shortage = outcome.value_or(std::nullopt)) {

@@ -38,9 +38,11 @@ class Repairer {
     std::uint8_t disk_index = 0;
     bool is_rebalancing = false;
     std::size_t worker_count = 0;
+    std::size_t rebuild_count = 0;  // The jobs in progress that are expected to decode their shard.
   };
 
   void start_workers();
+  void fill_pool(WorkerPool& pool);
 
   // `busy_count` is the number of the pool's workers that have a job.
   std::optional<Job> take_job(const WorkerPool& pool, std::size_t busy_count);

@@ -158,6 +158,27 @@ TEST_F(RepairTest, RepeatsNoReadsWhileTheLinkOfTheTargetLosesPackets) {
   EXPECT_LE(totals.io_bytes, 7 * totals.restored_bytes);
 }
 
+TEST_F(RepairTest, DistantNodeCopiesEightSmallObjectsPerDiskAtATime) {
+  constexpr Duration kRoundTrip = 100ms;
+  constexpr std::uint64_t kObjectSize = 100;
+  config_.controller.groups_per_disk = 4;
+  config_.node.disk_count = 1;
+  start_cluster();
+  SimProcess& process = cluster_->get_node_process(0);
+  cluster_->pause_process(process);
+  run_for(2s);
+  for (std::uint32_t key = 0; key < kKeyCount; ++key) expect_ok(client_->write_key(key, Layout::for_size(kObjectSize)));
+  process.set_link_fault({.round_trip = kRoundTrip});
+  cluster_->resume_process(process);
+  const auto get_restored_count = [&] { return call_node(0, GetNodeStats{}).value().repaired_bytes / kObjectSize; };
+  std::uint64_t initial_count = 0;
+  for (int step = 0; step < 1000 && initial_count == 0; ++step, run_for(10ms)) initial_count = get_restored_count();
+  run_for(10 * kRoundTrip);
+  // A copy takes two round trips.
+  EXPECT_GE(get_restored_count() - initial_count, 4 * 8);
+  expect_whole();
+}
+
 TEST_F(RepairTest, StatusCountsTheShardsOfTwoEmptyNodesOnlyUntilTheyAreRebuilt) {
   config_.node_count = 12;
   config_.node.disk_profile.io_time = 10ms;
