@@ -44,7 +44,8 @@ constexpr int kMaxCopyDelayFactor = 2;
 std::size_t compute_urgency(const ClusterMap& map, const Membership& membership) {
   if (membership.has_live_source || membership.lost_slot_count < 2 || !membership.is_current) return 0;
   const Group& group = map.groups[membership.membership_interval.group];
-  if (!group.has_backfill(membership.slot)) return 0;
+  // An old member lacks the shard of a write that it has missed, in addition to those of all lost slots.
+  if (!group.has_backfill(membership.slot)) return membership.lost_slot_count;
   std::size_t urgency = membership.lost_slot_count - 1;
   for (std::size_t slot = 0; slot < membership.slot; ++slot)
     urgency -= map.is_disk_up(group.disks[slot]) && map.is_rebuilding(group, slot) && !group.is_temporary(slot) ? 1 : 0;
@@ -57,8 +58,8 @@ bool precedes_rebuild(const ClusterMap& map, const Membership& membership) {
   if (compute_urgency(map, membership) == 0) return false;
   const Group& group = map.groups[membership.membership_interval.group];
   return std::ranges::any_of(group.backfills, [&](const Backfill& backfill) {
-    return backfill.slot > membership.slot && map.is_rebuilding(group, backfill.slot) &&
-           !group.is_temporary(backfill.slot);
+    return (backfill.slot > membership.slot || !group.has_backfill(membership.slot)) &&
+           map.is_rebuilding(group, backfill.slot) && !group.is_temporary(backfill.slot);
   });
 }
 
