@@ -14,6 +14,9 @@ constexpr Duration kPolicyTimeout = 2s;
 // The longest that tenants without a limit wait for the tenant table after a pause, if the group does not answer.
 constexpr Duration kResumeTimeout = 1s;
 
+// With more gateways than this, a lease without a claim skips every other renewal.
+constexpr std::uint32_t kMaxFrequentRenewalCount = 64;
+
 // Keeps a reply that lists the claims of 800 gateways below the frame size.
 constexpr std::size_t kMaxChangesPerWrite = 500;
 
@@ -37,6 +40,8 @@ RateLimitSession::RateLimitSession(GatewayId gateway, GroupId group, MapClient& 
       on_raise_(std::move(on_raise)),
       update_account_(std::move(update_account)),
       writer_(gateway, group, maps),
+      max_lease_(is_broker_id(gateway) ? get_max_lease(maps.get_map()) : kLeaseDuration),
+      is_broker_(is_broker_id(gateway)),
       signal_(runtime_) {}
 
 void RateLimitSession::start_renewals() {
@@ -47,16 +52,27 @@ void RateLimitSession::set_needs_lease(bool needs_lease) {
   if (!std::exchange(needs_lease_, needs_lease) && needs_lease) signal_.notify();
 }
 
+void RateLimitSession::record_gateway_round_trip(Duration time, TimePoint now) {
+  if (time < gateway_round_trip_time_ && now < gateway_round_trip_expiry_) return;
+  gateway_round_trip_time_ = std::clamp(time, Duration{}, max_lease_);
+  gateway_round_trip_expiry_ = now + compute_lease(time, max_lease_);
+}
+
+Duration RateLimitSession::get_lease_duration(TimePoint now) const {
+  const Duration gateway_time = now < gateway_round_trip_expiry_ ? gateway_round_trip_time_ : Duration{};
+  return compute_lease(writer_.estimate_delay() + gateway_time, max_lease_);
+}
+
 void RateLimitSession::remove_tenant(TenantId tenant) {
   entries_.erase(tenant);
   writer_.remove_tenant(tenant);
 }
 
-void RateLimitSession::schedule_change(TenantId tenant) {
+void RateLimitSession::schedule_change(TenantId tenant, bool is_urgent) {
   Entry& entry = entries_[tenant];
   const TimePoint now = runtime_.now();
   if (entry.scheduled && due_time_ <= now) return;
-  const std::optional<Duration> delay = entry.account.plan_change(now);
+  const std::optional<Duration> delay = is_urgent ? Duration{} : entry.account.plan_change(now);
   if (!delay) return;
   if (!std::exchange(entry.scheduled, true)) scheduled_.push_back(tenant);
   if (now + *delay >= due_time_) return;
@@ -82,8 +98,16 @@ void RateLimitSession::revoke_claims() {
 // The renewals go on for one more lease after the last claim, so that every member learns of its end.
 bool RateLimitSession::can_skip_renewal(TimePoint now) {
   if (writer_.has_claims()) claim_time_ = now;
-  return !needs_lease_ && scheduled_.empty() && claim_time_ < now - kLeaseDuration &&
+  const bool is_lease_recent = !is_broker_ && allows_slow_rounds_ && gateway_count_ > kMaxFrequentRenewalCount &&
+                               get_lease_expiry() > now + kLeaseDuration - (3 * kRenewalInterval / 2);
+  return (!needs_lease_ || is_lease_recent) && scheduled_.empty() && claim_time_ < now - kLeaseDuration &&
          !(activity_hooks_.list_tenants && activity_hooks_.list_tenants());
+}
+
+// When to check again after a skipped renewal.
+TimePoint RateLimitSession::get_poll_time() const {
+  if (needs_lease_) return runtime_.now() + kRenewalInterval;
+  return activity_hooks_.list_tenants ? runtime_.get_next_tick(kRenewalInterval) : kNever;
 }
 
 Task<> RateLimitSession::run_writes() {
@@ -92,7 +116,7 @@ Task<> RateLimitSession::run_writes() {
     }
     if (can_skip_renewal(runtime_.now())) {
       check_lease(runtime_.now());
-      co_await signal_.wait_until(activity_hooks_.list_tenants ? runtime_.get_next_tick(kRenewalInterval) : kNever);
+      co_await signal_.wait_until(get_poll_time());
       continue;
     }
     TimePoint start_time = runtime_.now();
@@ -137,15 +161,19 @@ Task<std::vector<WriteClaims::Reply>> RateLimitSession::write_claims(std::vector
   std::optional<std::vector<TenantId>> active_tenants;
   if (activity_hooks_.list_tenants && send_time >= writer_.get_renewal_time())
     active_tenants = activity_hooks_.list_tenants();
+  const Duration lease = get_lease_duration(send_time);
+  if (allows_slow_rounds_) writer_.set_round_timeout(lease - kRenewalInterval);
   WriteClaims request{.tenants = std::move(tenants),
                       .list_peers = list_peers,
                       .policy_version = policy_version_,
                       .active_tenants = active_tenants,
-                      .list_raises = needs_raises_};
+                      .list_raises = needs_raises_,
+                      .list_contended = is_broker_ && send_time >= writer_.get_renewal_time(),
+                      .lease = lease};
   std::vector<WriteClaims::Reply> replies = co_await writer_.write_claims(std::move(request));
   check_lease(runtime_.now());
   if (replies.empty()) co_return replies;
-  if (std::exchange(lease_expiry_, send_time + kLeaseDuration) == kNever) {
+  if (std::exchange(lease_expiry_, std::max(get_lease_expiry(), send_time + lease)) == kNever) {
     lease_start_time_ = send_time;
     policy_deadline_ = send_time + kPolicyTimeout;
     required_policy_version_ = std::numeric_limits<std::uint64_t>::max();
@@ -159,6 +187,7 @@ Task<std::vector<WriteClaims::Reply>> RateLimitSession::write_claims(std::vector
   if (send_time >= lease_start_time_ + kLeaseDuration) gateway_count_ = 0;
   for (const WriteClaims::Reply& reply : replies) gateway_count_ = std::max(gateway_count_, reply.gateway_count);
   if (on_renewal_) on_renewal_();
+  for (const WriteClaims::Reply& reply : replies) record_contention(reply.contended_tenants);
   // A member that knows fewer leases than another has not heard of every gateway.
   const auto complete = std::ranges::find_if(replies, [&](const WriteClaims::Reply& reply) {
     return reply.active_gateway_counts && reply.gateway_count == gateway_count_;
@@ -168,6 +197,14 @@ Task<std::vector<WriteClaims::Reply>> RateLimitSession::write_claims(std::vector
                                   complete->active_gateway_counts.value_or(std::vector<std::uint32_t>()));
   if (!synchronize_policies(replies, send_time)) replies.clear();
   co_return replies;
+}
+
+void RateLimitSession::record_contention(const std::vector<TenantId>& tenants) {
+  for (const TenantId tenant : tenants) {
+    const auto entry = entries_.find(tenant);
+    if (entry != entries_.end() && entry->second.account.record_contention(runtime_.now()))
+      schedule_change(tenant, /*is_urgent=*/true);
+  }
 }
 
 // Returns whether claims may be confirmed. They are fractions of the limit share, so a gateway that has missed a lower
