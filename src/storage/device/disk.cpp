@@ -1,6 +1,7 @@
 #include "storage/device/disk.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace tierq {
 namespace {
@@ -104,6 +105,20 @@ Duration Disk::get_drain_time(IoClass io_class, TimePoint now) const {
 
 Duration Disk::get_slowdown_delay(Cost cost) const { return scale_duration(cost, std::max(0.0, get_slowdown() - 1)); }
 
+Duration Disk::get_repair_penalty() const {
+  return is_repair_bottleneck_ && repair_count_ > 0 ? background_slice_cost_ / 2 : Duration::zero();
+}
+
+double Disk::sum_repair_weights() const {
+  double sum = 0;
+  if (repair_count_ == 0) return sum;
+  for (const Io& io : queued_) {
+    if (io.io_class == IoClass::kRepair && io.feedback.weight > 0 && std::isfinite(io.feedback.weight))
+      sum += io.feedback.weight;
+  }
+  return sum;
+}
+
 Duration Disk::estimate_delay(IoClass io_class, std::uint64_t modeled_size) {
   const TimePoint now = runtime_.get_recent_time();
   advance_to(now);
@@ -121,7 +136,8 @@ Duration Disk::estimate_wait(IoClass io_class, Duration lead_time) {
     const bool fills_gap = get_service(now).io != nullptr && background_count_ > 0 && slice > Duration::zero();
     wait = fills_gap ? slice + (wait % slice) : Duration::zero();
   }
-  return device_delay_ + wait + scale_duration(forecast_.get_cost(now), kAnnouncedIoWeight * get_slowdown()) +
+  return device_delay_ + get_repair_penalty() + wait +
+         scale_duration(forecast_.get_cost(now), kAnnouncedIoWeight * get_slowdown()) +
          get_slowdown_delay(nominal_profile_.io_time);
 }
 
@@ -134,7 +150,8 @@ Duration Disk::estimate_priority_wait(Duration lead_time) {
     // Another I/O starts before this one arrives.
     wait += scale_duration(background_count_ > 0 ? background_slice_cost_ : nominal_profile_.io_time, get_slowdown());
   }
-  return device_delay_ + std::max(wait, Duration::zero()) + get_slowdown_delay(nominal_profile_.io_time);
+  return device_delay_ + get_repair_penalty() + std::max(wait, Duration::zero()) +
+         get_slowdown_delay(nominal_profile_.io_time);
 }
 
 Duration Disk::estimate_background_wait(std::uint64_t modeled_size) const {

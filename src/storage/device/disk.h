@@ -83,6 +83,12 @@ class Disk {
   // Adds the delay of the node's storage to every estimate of a wait.
   void set_device_delay(Duration delay) { device_delay_ = delay; }
 
+  // The sum over the queued repair I/O. A weight grows with the time that the I/O's target still needs.
+  [[nodiscard]] double sum_repair_weights() const;
+
+  // While set, the estimates of the tenants' waits are half a slice longer, so that reads prefer other disks.
+  void set_repair_bottleneck(bool is_bottleneck) { is_repair_bottleneck_ = is_bottleneck; }
+
   // Multiplies the service times, for fault injection. Returns false if they are those of a real device.
   virtual bool set_slowdown(double factor) = 0;
 
@@ -163,6 +169,7 @@ class Disk {
  private:
   [[nodiscard]] Duration get_drain_time(IoClass io_class, TimePoint now) const;
   [[nodiscard]] Duration get_slowdown_delay(Cost cost) const;
+  [[nodiscard]] Duration get_repair_penalty() const;
   void drop_io(absl::FunctionRef<bool(const Io&)> is_selected, const Status& status);
   void size_slice(Io& io, Duration lead_time, bool is_io_expected) const;
   void enqueue_slice(Io& io, TimePoint now);
@@ -174,6 +181,7 @@ class Disk {
   Duration device_delay_{};
   double tenant_load_ = 0;  // The moving average of the part of the time that repair cannot take.
   double cpu_fraction_ = 1;
+  bool is_repair_bottleneck_ = false;
   TimePoint finish_time_;
 
   // These own their elements.

@@ -36,6 +36,10 @@ constexpr std::uint64_t kMaxReserveBytes = 128 * kMiB;
 // In rounds of maintenance. One late pass of the event loop must not make the node's disks seem slow.
 constexpr double kRepairFractionSmoothing = 8;
 
+// Of the mean weight of the repair I/O at the node's disks. With a lower factor, reads avoid more disks, and their tail
+// grows. journal/2403-reads-avoid-the-bottlenecks-of-a-repair.md has the sweep.
+constexpr double kBottleneckWeightFactor = 3;
+
 constexpr Duration kScrubTimeout = 24h;
 constexpr Duration kProbeTimeout = 2s;
 constexpr int kMaxFailedProbeCount = 4;
@@ -177,6 +181,15 @@ Disk::Io& DiskArray::submit_io(std::uint8_t disk_index, IoKind kind, IoTags tags
 // The share is what the disks of a repair need in order to average the floor.
 double DiskArray::get_repair_fraction() const {
   return std::max(cpu_pressure_.get_background_fraction(), repair_share_);
+}
+
+// A repair lasts until its busiest disks have finished, and they get only the time that the tenants leave. The node's
+// other disks are a sample of the cluster, to which the tenants' reads can move.
+void DiskArray::mark_repair_bottlenecks() {
+  double total_weight = 0;
+  for (const Unit& unit : units_) total_weight += unit.disk->sum_repair_weights();
+  const double min_weight = kBottleneckWeightFactor * total_weight / static_cast<double>(units_.size());
+  for (Unit& unit : units_) unit.disk->set_repair_bottleneck(unit.disk->sum_repair_weights() > min_weight);
 }
 
 // CPU time belongs to the node, so the disks that have repair I/O also get the fractions of those that have none.
@@ -438,6 +451,7 @@ void DiskArray::expire_loads() {
 void DiskArray::run_maintenance() {
   storage_.get_device().advance_clock(runtime_.now());
   expire_loads();
+  mark_repair_bottlenecks();
   mean_repair_fraction_ += (get_repair_fraction() - mean_repair_fraction_) / kRepairFractionSmoothing;
   for (std::uint8_t index = 0; index < get_disk_count(); ++index) maintain_disk(index);
   if (runtime_.now() >= recheck_reset_time_) {

@@ -187,6 +187,7 @@ class DiskArray {
   void submit_write(std::uint8_t disk_index, CatalogEntry entry, Shard shard, const IoTags& tags,
                     WriteCallback callback);
   [[nodiscard]] double get_repair_fraction() const;
+  void mark_repair_bottlenecks();
   void update_repair_ceiling(Disk& disk);
   void maintain_disk(std::uint8_t disk_index);
   void finish_probe(std::uint8_t disk_index, const Status& status);

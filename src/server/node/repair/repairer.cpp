@@ -418,7 +418,8 @@ Task<Repairer::Outcome> Repairer::restore_shard(const Membership& membership, St
 Task<Repairer::Outcome> Repairer::store_shard(const Membership& membership, StripeRef stripe, Shard shard,
                                               IoClass io_class) {
   // A busy reply is retried until `deadline`, since a new attempt would repeat the reads.
-  const IoTags tags = make_write_tags(stripe, io_class);
+  IoTags tags = make_write_tags(stripe, io_class);
+  tags.feedback.weight = compute_weight(membership);
   const Cost cost = node_.maps.get_map().disk_profile.get_io_cost(tags.modeled_size);
   const TimePoint deadline = node_.runtime.now() + tags.timeout;
   Status status;

@@ -179,6 +179,33 @@ TEST_F(RepairTest, DistantNodeCopiesEightSmallObjectsPerDiskAtATime) {
   expect_whole();
 }
 
+TEST_F(RepairTest, OnlyTheBusiestDisksOfANodeQuoteTenantsALongerWait) {
+  constexpr int kSampleCount = 100;
+  constexpr std::uint64_t kSliceSize = 2'000'000;
+  config_.node.disk_count = 4;
+  config_.node.disk_profile.io_time = 10ms;
+  start_cluster();
+  TaskScope reads;
+  const auto read_for_repair = [&](std::uint8_t disk_index, float weight) -> Task<> {
+    const IoTags tags{
+        .io_class = IoClass::kRepair, .feedback = {.weight = weight}, .modeled_size = 200 * kSliceSize, .timeout = 10s};
+    rpc::Peer& peer = cluster_->get_rpc_client().get_peer(cluster_->get_node_address(0));
+    (co_await rpc::call(peer, ReadShard{{.key = "absent"}, disk_index, tags}, kNever)).IgnoreError();
+  };
+  reads.spawn(read_for_repair(0, 100));
+  reads.spawn(read_for_repair(1, 10));
+  run_for(500ms);
+  std::array<double, 2> slice_counts{};
+  for (int sample = 0; sample < kSampleCount; ++sample, run_for(7ms)) {
+    for (const std::uint8_t index : {0, 1}) {
+      const Duration wait = call_node(0, LocateShard{{.key = "absent"}, index, IoClass::kGold}).value().wait;
+      slice_counts[index] += to_seconds(wait) / to_seconds(config_.node.disk_profile.get_io_cost(kSliceSize));
+    }
+  }
+  EXPECT_NEAR(slice_counts[0] / kSampleCount, 1, 0.1);
+  EXPECT_NEAR(slice_counts[1] / kSampleCount, 0.5, 0.1);
+}
+
 TEST_F(RepairTest, StatusCountsTheShardsOfTwoEmptyNodesOnlyUntilTheyAreRebuilt) {
   config_.node_count = 12;
   config_.node.disk_profile.io_time = 10ms;
