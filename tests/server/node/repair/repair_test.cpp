@@ -39,7 +39,9 @@ class RepairTest : public ClusterFixture {
   }
 
   // Each pass of the node's event loop starts late, as if the host withheld the CPU.
-  void delay_event_loop(NodeId node) { cluster_->get_node_process(node).set_cpu({.per_pass = 10ms}, 1); }
+  void delay_event_loop(NodeId node, Duration delay) {
+    cluster_->get_node_process(node).set_cpu({.per_pass = delay}, 1);
+  }
 
   // The duration of a long repair read of a lagging target, over its service time.
   double measure_read_slowdown(DiskId disk) {
@@ -110,16 +112,21 @@ TEST_F(RepairTest, DoesNotWaitForATargetThatSlowsDown) {
 TEST_F(RepairTest, OnlyActiveDiskOfALateNodeGetsTheCpuTimeOfAllItsDisks) {
   config_.node.disk_count = 8;
   start_cluster();
-  delay_event_loop(0);
-  client_->start_workers(0, 8);
+  delay_event_loop(0, 4ms);
+  // An idle loop forgets its lateness.
+  const auto poll_node = [&]() -> Task<> {
+    rpc::Peer& peer = cluster_->get_rpc_client().get_peer(cluster_->get_node_address(0));
+    while (true) (co_await rpc::call(peer, ProbeDisks{}, kNever)).IgnoreError();
+  };
+  TaskScope polls;
+  polls.spawn(poll_node());
   run_for(1s);
   EXPECT_LT(measure_read_slowdown({0, 0}), 2);
-  client_->stop_workers();
 }
 
 TEST_F(RepairTest, LateNodeQuotesTheWaitForItsCeiling) {
   start_cluster();
-  delay_event_loop(0);
+  delay_event_loop(0, 10ms);
   client_->start_workers(0, 8);
   run_for(4s);
   const auto get_wait = [&](NodeId node) {
