@@ -57,9 +57,10 @@ std::size_t compute_urgency(const ClusterMap& map, const Membership& membership)
 bool precedes_rebuild(const ClusterMap& map, const Membership& membership) {
   if (compute_urgency(map, membership) == 0) return false;
   const Group& group = map.groups[membership.membership_interval.group];
+  if (!group.has_backfill(membership.slot)) return false;
   return std::ranges::any_of(group.backfills, [&](const Backfill& backfill) {
-    return (backfill.slot > membership.slot || !group.has_backfill(membership.slot)) &&
-           map.is_rebuilding(group, backfill.slot) && !group.is_temporary(backfill.slot);
+    return backfill.slot > membership.slot && map.is_rebuilding(group, backfill.slot) &&
+           !group.is_temporary(backfill.slot);
   });
 }
 
