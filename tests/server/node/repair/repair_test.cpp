@@ -39,9 +39,7 @@ class RepairTest : public ClusterFixture {
   }
 
   // Each pass of the node's event loop starts late, as if the host withheld the CPU.
-  void delay_event_loop(NodeId node, Duration delay) {
-    cluster_->get_node_process(node).set_cpu({.per_pass = delay}, 1);
-  }
+  void delay_event_loop(NodeId node) { cluster_->get_node_process(node).set_cpu({.per_pass = 10ms}, 1); }
 
   // The duration of a long repair read of a lagging target, over its service time.
   double measure_read_slowdown(DiskId disk) {
@@ -112,21 +110,17 @@ TEST_F(RepairTest, DoesNotWaitForATargetThatSlowsDown) {
 TEST_F(RepairTest, OnlyActiveDiskOfALateNodeGetsTheCpuTimeOfAllItsDisks) {
   config_.node.disk_count = 8;
   start_cluster();
-  delay_event_loop(0, 4ms);
-  // An idle loop forgets its lateness.
-  const auto poll_node = [&]() -> Task<> {
-    rpc::Peer& peer = cluster_->get_rpc_client().get_peer(cluster_->get_node_address(0));
-    while (true) (co_await rpc::call(peer, ProbeDisks{}, kNever)).IgnoreError();
-  };
-  TaskScope polls;
-  polls.spawn(poll_node());
+  // The gateway would avoid one or two late nodes, which would then have no load.
+  for (NodeId node = 0; node < 3; ++node) delay_event_loop(node);
+  client_->start_workers(0, 8);
   run_for(1s);
   EXPECT_LT(measure_read_slowdown({0, 0}), 2);
+  client_->stop_workers();
 }
 
 TEST_F(RepairTest, LateNodeQuotesTheWaitForItsCeiling) {
   start_cluster();
-  delay_event_loop(0, 10ms);
+  delay_event_loop(0);
   client_->start_workers(0, 8);
   run_for(4s);
   const auto get_wait = [&](NodeId node) {
