@@ -75,7 +75,8 @@ TEST_P(ReservationScenario, ARequestBeforeAWindowIsNotPaidForInsideIt) {
 TEST_P(ReservationScenario, ADiskThatFailsDuringRebalancingGetsTheRepairFloor) {
   run_scenario("disk-failure-during-rebalancing.toml");
   if (GetParam() == 1) {
-    EXPECT_NONFATAL_FAILURE(expect_held(check::check_repair_floor), "gave it 14.");  // A known issue.
+    EXPECT_NONFATAL_FAILURE(expect_held(check::check_repair_floor), "pending repair gave it");  // A known issue.
+    EXPECT_GE(check::check_repair_floor(check::RunView(record_)).margin.value(), (0.14 / 0.15) - 1);
   } else {
     expect_held(check::check_repair_floor);
   }
