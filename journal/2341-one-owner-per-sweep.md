@@ -21,7 +21,7 @@ An owner that reaches the leader but not the nodes says that it has failed, and 
 One sweep still cost 2 units per object. The first attempt skipped an upload whose manifest has as many parts as the upload has keys. That never matched: a completed upload keeps a pointer beside each part, until a sweep deletes it.
 The sweep now counts the attempts apart from the pointers, which spares the manifest, and reads the upload's key free of charge. The pages keep their price, so a tenant's limit still bounds the work of its sweeps.
 
-IDLE_RESULT
+On real processes with 8 threads, the idle tenant is now charged 4 units in the first round, as is one with plain objects. The second round, which deletes the pointers at their price, was not measured.
 
 Tests: `JobTableTest`, `SweepOwnerTest`, `LeaderJobTest`.
 

@@ -175,9 +175,16 @@ TEST_F(FailoverTest, SlowConsensusStoreCausesNoFailover) {
 TEST_F(FailoverTest, LeaderWhoseWritesAndRepliesAreSlowKeepsItsRole) {
   start_cluster(12);
   const std::size_t leader = wait_for_leader();
-  consensus_.set_latency(250ms);
-  controllers_[leader].process->set_link_fault({.round_trip = 300ms});
-  EXPECT_FALSE(wait_until([&] { return find_leader() != leader; }, 10s));
+  // Each stall is shorter than a takeover's timeout, but delays the write that spans it.
+  consensus_.set_latency(150ms);
+  SimProcess& process = *controllers_[leader].process;
+  for (int round = 0; round < 30; ++round) {
+    process.pause();
+    simulator_.run_for(290ms);
+    process.resume();
+    simulator_.run_for(10ms);
+    ASSERT_EQ(find_leader(), leader) << round;
+  }
 }
 
 TEST_F(FailoverTest, ReplacesAPausedLeaderWithin750Milliseconds) {
