@@ -100,7 +100,7 @@ void ControllerTest::start_controller(std::size_t index) {
   ControllerHost& host = controllers_[index];
   if (host.process->is_crashed()) host.process->restart();
   consensus_.set_member_running(index, true);
-  host.store = consensus_.connect(*host.process);
+  host.store = consensus_.connect(*host.process, [&host] { return host.reaches_store; });
   host.controller = *Controller::start(config_, *host.process, *host.store);
 }
 

@@ -47,6 +47,7 @@ class ControllerTest : public testing::Test {
     SimProcess* process = nullptr;
     std::unique_ptr<ConsensusStore> store;
     std::unique_ptr<Controller> controller;
+    bool reaches_store = true;
   };
 
   struct NodeHost {

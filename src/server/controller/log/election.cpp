@@ -32,6 +32,7 @@ Task<> Election::run_probes() {
       was_answered_ = reply.ok();
       if (reply.ok() && reply->is_leader && reply->cluster_id == state_.get_map().cluster_id) {
         probe_silence_ = Duration::zero();
+        reply_time_ = runtime_.now();
       } else if (!absl::IsDeadlineExceeded(reply.status())) {
         probe_silence_.reset();
       }
@@ -51,7 +52,7 @@ Task<Duration> Election::win_leadership(std::string address) {
     const Status status = co_await log_.catch_up();
     const Duration elapsed = std::min(runtime_.now() - poll_time, kMaxPollDuration);
     silence += elapsed;
-    if (probe_silence_) *probe_silence_ += elapsed;
+    if (probe_silence_) probe_silence_ = std::min(*probe_silence_ + elapsed, runtime_.now() - reply_time_);
     poll_time = runtime_.now();
     if (absl::IsDataLoss(status)) {
       runtime_.get_logger().error("cannot follow the log in the consensus store: {}", get_message(status));

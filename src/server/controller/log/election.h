@@ -39,6 +39,7 @@ class Election {
   // For how long the leader has not called itself so, less the pauses of this process. Unset if it has denied that, or
   // its connection has failed.
   std::optional<Duration> probe_silence_;
+  TimePoint reply_time_;
 };
 
 }  // namespace tierq

@@ -175,16 +175,12 @@ TEST_F(FailoverTest, SlowConsensusStoreCausesNoFailover) {
 TEST_F(FailoverTest, LeaderWhoseWritesAndRepliesAreSlowKeepsItsRole) {
   start_cluster(12);
   const std::size_t leader = wait_for_leader();
-  // Each stall is shorter than a takeover's timeout, but delays the write that spans it.
-  consensus_.set_latency(150ms);
-  SimProcess& process = *controllers_[leader].process;
-  for (int round = 0; round < 30; ++round) {
-    process.pause();
-    simulator_.run_for(290ms);
-    process.resume();
-    simulator_.run_for(10ms);
-    ASSERT_EQ(find_leader(), leader) << round;
-  }
+  controllers_[leader].process->set_link_fault({.round_trip = 300ms});
+  simulator_.run_for(1s);
+  controllers_[leader].reaches_store = false;
+  simulator_.run_for(1500ms);
+  for (std::size_t index = 0; index < kControllerCount; ++index)
+    EXPECT_EQ(controllers_[index].controller->is_leader(), index == leader) << index;
 }
 
 TEST_F(FailoverTest, ReplacesAPausedLeaderWithin750Milliseconds) {
