@@ -29,3 +29,4 @@ Tests: `JobTableTest`, `SweepOwnerTest`, `LeaderJobTest`.
 - No sweep starts without a leader, or while the leader runs 0.7.0.
 - One thread watches a tenant's lifecycle rules, instead of all. If its gateway is lost, another begins within two hours.
 - Each new leader causes one sweep of every tenant.
+- Parts that only a sweep finds wait about two hours if the lost gateway owned that sweep, instead of 75 minutes.
