@@ -175,9 +175,12 @@ TEST_F(FailoverTest, SlowConsensusStoreCausesNoFailover) {
 TEST_F(FailoverTest, LeaderWhoseWritesAndRepliesAreSlowKeepsItsRole) {
   start_cluster(12);
   const std::size_t leader = wait_for_leader();
-  consensus_.set_latency(250ms);
   controllers_[leader].process->set_link_fault({.round_trip = 300ms});
-  EXPECT_FALSE(wait_until([&] { return find_leader() != leader; }, 10s));
+  simulator_.run_for(1s);
+  controllers_[leader].reaches_store = false;
+  simulator_.run_for(1500ms);
+  for (std::size_t index = 0; index < kControllerCount; ++index)
+    EXPECT_EQ(controllers_[index].controller->is_leader(), index == leader) << index;
 }
 
 TEST_F(FailoverTest, ReplacesAPausedLeaderWithin750Milliseconds) {
