@@ -11,13 +11,15 @@
 namespace tierq {
 namespace {
 
-// For each target disk. A rebuild keeps six source disks busy, so a few leave no disk without repair I/O. A copy has
-// one source, which serves it at a small share of its time.
-constexpr std::size_t kRepairWorkerCount = 3;
-constexpr std::size_t kRebalanceWorkerCount = 12;
+// For each target disk. The rebuild of a stripe keeps six source disks busy, so a few leave no disk without repair I/O.
+constexpr std::size_t kMaxRebuildCount = 3;
 
-// For a disk with a slot that `precedes_rebuild`, whose sources must always find one of its reads queued.
-constexpr std::size_t kUrgentWorkerCount = 8;
+// The other workers are for small objects while those wait for the network rather than for the disk, and for
+// a slot that `precedes_rebuild`, whose sources must always find one of its reads queued.
+constexpr std::size_t kRepairWorkerCount = 8;
+
+// A move has one source, which serves it at a small share of its time.
+constexpr std::size_t kRebalanceWorkerCount = 12;
 
 // The reads of an urgent slot have `kUrgentWeight * kUrgencyFactor ^ urgency`, which exceeds the weight of any backlog.
 // The sources bound the ratio of two weights, so other slots do not starve.
@@ -42,7 +44,8 @@ constexpr int kMaxCopyDelayFactor = 2;
 std::size_t compute_urgency(const ClusterMap& map, const Membership& membership) {
   if (membership.has_live_source || membership.lost_slot_count < 2 || !membership.is_current) return 0;
   const Group& group = map.groups[membership.membership_interval.group];
-  if (!group.has_backfill(membership.slot)) return 0;
+  // An old member lacks the shard of a write that it has missed, in addition to those of all lost slots.
+  if (!group.has_backfill(membership.slot)) return membership.lost_slot_count;
   std::size_t urgency = membership.lost_slot_count - 1;
   for (std::size_t slot = 0; slot < membership.slot; ++slot)
     urgency -= map.is_disk_up(group.disks[slot]) && map.is_rebuilding(group, slot) && !group.is_temporary(slot) ? 1 : 0;
@@ -54,6 +57,7 @@ std::size_t compute_urgency(const ClusterMap& map, const Membership& membership)
 bool precedes_rebuild(const ClusterMap& map, const Membership& membership) {
   if (compute_urgency(map, membership) == 0) return false;
   const Group& group = map.groups[membership.membership_interval.group];
+  if (!group.has_backfill(membership.slot)) return false;
   return std::ranges::any_of(group.backfills, [&](const Backfill& backfill) {
     return backfill.slot > membership.slot && map.is_rebuilding(group, backfill.slot) &&
            !group.is_temporary(backfill.slot);
@@ -174,12 +178,16 @@ void Repairer::start_workers() {
   for (WorkerPool& pool : pools_) {
     // On a full disk, `take_job` also delays the repair of groups that have no missing key yet.
     if (node_.memberships.get_repair_groups().empty() && !node_.disks.is_full(pool.disk_index)) continue;
-    while (pool.worker_count < (pool.is_rebalancing ? kRebalanceWorkerCount : kUrgentWorkerCount)) {
-      std::optional<Job> job = take_job(pool, pool.worker_count);
-      if (!job) break;
-      ++pool.worker_count;
-      tasks_.spawn(run_worker(pool, std::move(*job)));
-    }
+    fill_pool(pool);
+  }
+}
+
+void Repairer::fill_pool(WorkerPool& pool) {
+  while (pool.worker_count < (pool.is_rebalancing ? kRebalanceWorkerCount : kRepairWorkerCount)) {
+    std::optional<Job> job = take_job(pool, pool.worker_count);
+    if (!job) break;
+    ++pool.worker_count;
+    tasks_.spawn(run_worker(pool, std::move(*job)));
   }
 }
 
@@ -187,7 +195,9 @@ void Repairer::start_workers() {
 // finish together and their source disks stay in use until the end.
 std::optional<Repairer::Job> Repairer::take_job(const WorkerPool& pool, std::size_t busy_count) {
   const ClusterMap& map = node_.maps.get_map();
-  const bool needs_urgency = !pool.is_rebalancing && busy_count >= kRepairWorkerCount;
+  const bool is_disk_backlogged = node_.disks.get_disk(pool.disk_index).get_repair_count() >= kMaxRebuildCount;
+  const bool needs_urgency =
+      !pool.is_rebalancing && (is_disk_backlogged ? busy_count : pool.rebuild_count) >= kMaxRebuildCount;
   const auto get_rank = [&](const Membership& membership) {
     return std::tuple(compute_urgency(map, membership), membership.lost_slot_count,
                       -static_cast<std::ptrdiff_t>(membership.repair_worker_count), membership.missing_bytes);
@@ -254,8 +264,12 @@ Task<> Repairer::run_worker(WorkerPool& pool, Job first_job) {
     KeyRepair& repair = *job->repair;
     if (job->stripe) {
       const StripeRef stripe{repair.key, repair.record, *job->stripe};
+      const bool is_copy = repair.record.layout.is_small();
+      pool.rebuild_count += is_copy ? 0 : 1;
+      if (is_copy) fill_pool(pool);
       const Outcome outcome = co_await (node_.disks.is_full(pool.disk_index) ? restore_on_substitute(membership, stripe)
                                                                              : restore_shard(membership, stripe));
+      pool.rebuild_count -= is_copy ? 0 : 1;
       if (!outcome.ok()) repair.unclaimed_stripes.clear();
       repair.status.Update(outcome.status());
       if (const std::optional<Shortage> shortage = outcome.value_or(std::nullopt)) {
@@ -405,7 +419,8 @@ Task<Repairer::Outcome> Repairer::restore_shard(const Membership& membership, St
 Task<Repairer::Outcome> Repairer::store_shard(const Membership& membership, StripeRef stripe, Shard shard,
                                               IoClass io_class) {
   // A busy reply is retried until `deadline`, since a new attempt would repeat the reads.
-  const IoTags tags = make_write_tags(stripe, io_class);
+  IoTags tags = make_write_tags(stripe, io_class);
+  tags.feedback.weight = compute_weight(membership);
   const Cost cost = node_.maps.get_map().disk_profile.get_io_cost(tags.modeled_size);
   const TimePoint deadline = node_.runtime.now() + tags.timeout;
   Status status;

@@ -159,6 +159,54 @@ TEST_F(RepairTest, RepeatsNoReadsWhileTheLinkOfTheTargetLosesPackets) {
   EXPECT_LE(totals.io_bytes, 7 * totals.restored_bytes);
 }
 
+TEST_F(RepairTest, DistantNodeCopiesEightSmallObjectsPerDiskAtATime) {
+  constexpr Duration kRoundTrip = 100ms;
+  constexpr std::uint64_t kObjectSize = 100;
+  config_.controller.groups_per_disk = 4;
+  config_.node.disk_count = 1;
+  start_cluster();
+  SimProcess& process = cluster_->get_node_process(0);
+  cluster_->pause_process(process);
+  run_for(2s);
+  for (std::uint32_t key = 0; key < kKeyCount; ++key) expect_ok(client_->write_key(key, Layout::for_size(kObjectSize)));
+  process.set_link_fault({.round_trip = kRoundTrip});
+  cluster_->resume_process(process);
+  const auto get_restored_count = [&] { return call_node(0, GetNodeStats{}).value().repaired_bytes / kObjectSize; };
+  std::uint64_t initial_count = 0;
+  for (int step = 0; step < 1000 && initial_count == 0; ++step, run_for(10ms)) initial_count = get_restored_count();
+  run_for(10 * kRoundTrip);
+  // A copy takes two round trips.
+  EXPECT_GE(get_restored_count() - initial_count, 4 * 8);
+  expect_whole();
+}
+
+TEST_F(RepairTest, OnlyTheBusiestDisksOfANodeQuoteTenantsALongerWait) {
+  constexpr int kSampleCount = 100;
+  constexpr std::uint64_t kSliceSize = 2'000'000;
+  config_.node.disk_count = 4;
+  config_.node.disk_profile.io_time = 10ms;
+  start_cluster();
+  TaskScope reads;
+  const auto read_for_repair = [&](std::uint8_t disk_index, float weight) -> Task<> {
+    const IoTags tags{
+        .io_class = IoClass::kRepair, .feedback = {.weight = weight}, .modeled_size = 200 * kSliceSize, .timeout = 10s};
+    rpc::Peer& peer = cluster_->get_rpc_client().get_peer(cluster_->get_node_address(0));
+    (co_await rpc::call(peer, ReadShard{{.key = "absent"}, disk_index, tags}, kNever)).IgnoreError();
+  };
+  reads.spawn(read_for_repair(0, 100));
+  reads.spawn(read_for_repair(1, 10));
+  run_for(500ms);
+  std::array<double, 2> slice_counts{};
+  for (int sample = 0; sample < kSampleCount; ++sample, run_for(7ms)) {
+    for (const std::uint8_t index : {0, 1}) {
+      const Duration wait = call_node(0, LocateShard{{.key = "absent"}, index, IoClass::kGold}).value().wait;
+      slice_counts[index] += to_seconds(wait) / to_seconds(config_.node.disk_profile.get_io_cost(kSliceSize));
+    }
+  }
+  EXPECT_NEAR(slice_counts[0] / kSampleCount, 1, 0.1);
+  EXPECT_NEAR(slice_counts[1] / kSampleCount, 0.5, 0.1);
+}
+
 TEST_F(RepairTest, StatusCountsTheShardsOfTwoEmptyNodesOnlyUntilTheyAreRebuilt) {
   config_.node_count = 12;
   config_.node.disk_profile.io_time = 10ms;
