@@ -21,6 +21,8 @@ struct TokenDemand {
   Cost expected_price{};  // Of the requests that are running.
   Cost prefetch_price{};  // Of the requests that are likely to arrive soon.
   bool is_under_limit = false;
+  double limit = 0;
+  Duration burst{};
 };
 
 // One gateway's session with the broker in one slot of a claim group. It holds the tokens of all tenants under one
@@ -54,6 +56,7 @@ class BrokerLink {
     }
   }
 
+  [[nodiscard]] Duration get_round_trip_time() const { return round_trip_time_; }
   [[nodiscard]] bool has_lease(TimePoint now) const { return now < lease_expiry_; }
 
   // Replaces the tenant's demand. Tokens beyond it are returned.
@@ -82,7 +85,7 @@ class BrokerLink {
     TokenFlow report;
     Cost granted_total{};
     TokenDemand demand;
-    TimePoint demand_time;
+    TimePoint demand_expiry;  // Of the expected price and the prefetch.
     TimePoint sent_time;
     TimePoint exhaustion_time = TimePoint::min();
     std::uint64_t change_sequence = 0;  // The first request that has the latest change.
@@ -93,8 +96,9 @@ class BrokerLink {
     [[nodiscard]] bool is_exhausted(TimePoint now) const { return exhaustion_time > now - kRenewalInterval; }
 
     // At the limit, the tokens of a running request would be missing from the window for as long as it runs.
+    [[nodiscard]] bool may_acquire_early(TimePoint now) const { return !is_exhausted(now) && now < demand_expiry; }
     [[nodiscard]] Cost get_required_price(TimePoint now) const {
-      return demand.waiting_price + (demand.is_under_limit && !is_exhausted(now) ? demand.expected_price : Cost{});
+      return demand.waiting_price + (may_acquire_early(now) ? demand.expected_price : Cost{});
     }
   };
 
@@ -118,6 +122,7 @@ class BrokerLink {
   [[nodiscard]] bool is_slower_than_group() const;
   void update_timer();
   void send_exchange();
+  void accept_grants(const Call& call, const ExchangeTokens::Reply& reply, TimePoint now);
   void accept_outcome(std::uint32_t index, Result<ExchangeTokens::Reply>&& reply);
 
   GroupId group_;
