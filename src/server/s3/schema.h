@@ -52,10 +52,6 @@ void set_bucket_creation_time(ObjectMetadata& metadata, Duration creation_time);
 // seconds, if a clock has put that after the object's own.
 inline constexpr std::string_view kReplacedDateField = "x-tierq-replaced-date";
 
-// Another such element. It has the latest few dates of the key's earlier versions, as encoded seconds in ascending
-// order.
-inline constexpr std::string_view kEarlierDatesField = "x-tierq-dates";
-
 // Another such element, without a value. A multipart object has it if its completion had no precondition.
 inline constexpr std::string_view kUnconditionalField = "x-tierq-unconditional";
 

@@ -128,7 +128,7 @@ Task<Status> UploadCloser::begin_completion(Upload upload, Completion completion
   first_attempt_ = first_attempt_.value_or(rank);
   set_bucket_creation_time(completion.object, *bucket);
   set_object_date(completion.object, upload.metadata.creation_time, (*writer)->get_previous_record(),
-                  store_.get_timestamp(), store_.is_upgrade_finalized());
+                  store_.get_timestamp());
   CommitFlags flags(*this, upload, **writer, omits_attempts);
   if (Status status = co_await record_attempt(upload, std::move(completion), **writer); !status.ok()) co_return status;
 

@@ -67,8 +67,7 @@ Task<Status> ObjectWrite::commit_write(std::unique_ptr<ObjectWriter> writer, Obj
     if (!status.ok()) co_return status;
   }
   const Duration now = operation_.get_timestamp();
-  set_object_date(metadata, now - (store.get_runtime().now() - start_time_), writer->get_previous_record(), now,
-                  store.is_upgrade_finalized());
+  set_object_date(metadata, now - (store.get_runtime().now() - start_time_), writer->get_previous_record(), now);
   const Status status = co_await try_commit(*writer, metadata);
   if (!absl::IsAlreadyExists(status) || expected_version_ != Version{}) co_return status;
 

@@ -65,31 +65,6 @@ void set_replaced_date(ObjectMetadata& metadata, const ObjectMetadata& replaced,
   metadata.fields.push_back({std::string(kReplacedDateField), std::to_string(latest.time_since_epoch().count())});
 }
 
-// In ascending order. If there are `kMaxEarlierDateCount`, every second before the first may have been used too.
-using DateList = std::vector<std::chrono::seconds::rep>;
-constexpr std::size_t kMaxEarlierDateCount = 8;
-
-// The dates of `metadata` and of its predecessors.
-DateList list_used_dates(const ObjectMetadata& metadata) {
-  const auto field = std::ranges::find(metadata.fields, kEarlierDatesField, &Parameter::name);
-  DateList dates =
-      field == metadata.fields.end() ? DateList() : wire::decode<DateList>(field->value).value_or(DateList());
-  const auto own_date = get_modification_second(metadata).time_since_epoch().count();
-  if (!std::ranges::binary_search(dates, own_date)) dates.insert(std::ranges::lower_bound(dates, own_date), own_date);
-  if (dates.size() > kMaxEarlierDateCount) dates.erase(dates.begin());
-  return dates;
-}
-
-// The first time from `start_time` on whose second is not in use.
-Duration find_unused_date(const DateList& dates, Duration start_time) {
-  Duration time = start_time;
-  if (dates.size() == kMaxEarlierDateCount) time = std::max<Duration>(time, std::chrono::seconds(dates.front()));
-  for (const auto date : dates) {
-    if (time / 1s == date) time = std::chrono::seconds(date + 1);
-  }
-  return time;
-}
-
 }  // namespace
 
 Bytes make_deleted_object_metadata(const Record& deleted) {
@@ -98,35 +73,26 @@ Bytes make_deleted_object_metadata(const Record& deleted) {
   const Duration date =
       std::max<Duration>(metadata->modification_time, get_latest_second(*metadata).time_since_epoch());
   // The collector tells a deleted multipart object from a replaced one by its upload id.
-  return encode_stored(
-      ObjectMetadata{.modification_time = date,
-                     .fields = {{std::string(kEarlierDatesField), wire::encode(list_used_dates(*metadata))}},
-                     .part_count = metadata->part_count,
-                     .upload_id = metadata->part_count > 0 ? metadata->upload_id : UniqueId()});
+  return encode_stored(ObjectMetadata{.modification_time = date,
+                                      .part_count = metadata->part_count,
+                                      .upload_id = metadata->part_count > 0 ? metadata->upload_id : UniqueId()});
 }
 
 // As in Amazon S3, the date is that of the start: a client takes a file that has changed since for newer.
-void set_object_date(ObjectMetadata& metadata, Duration start_time, const Record& replaced, Duration now,
-                     bool is_upgrade_finalized) {
+void set_object_date(ObjectMetadata& metadata, Duration start_time, const Record& replaced, Duration now) {
   metadata.modification_time = start_time;
-  std::erase_if(metadata.fields, [](const Parameter& field) { return field.name == kEarlierDatesField; });
   const Result<ObjectMetadata> previous = decode_stored<ObjectMetadata>(remove_credit(replaced.metadata));
   if (!previous.ok()) {
     set_replaced_date(metadata, {}, now);
     return;
   }
-  const DateList dates = list_used_dates(*previous);
-  const std::chrono::seconds last_second(dates.back());
-  // Version 0.7.0 keeps no earlier dates, and would send their field to clients.
-  const Duration unused_date = is_upgrade_finalized ? find_unused_date(dates, start_time) : last_second + 1s;
-  if (is_upgrade_finalized) metadata.fields.push_back({std::string(kEarlierDatesField), wire::encode(dates)});
-  metadata.modification_time = std::max(start_time, std::min(unused_date, now));
+  const Duration previous_second = get_modification_second(*previous).time_since_epoch();
+  metadata.modification_time = std::max(start_time, std::min<Duration>(previous_second + 1s, now));
 
   // A time without a fraction was advanced by this function, and may be from a commit in the second before.
-  const bool needs_own_date = metadata.part_count > 0 || previous->modification_time <= last_second;
+  const bool needs_own_date = metadata.part_count > 0 || previous->modification_time == previous_second;
   const Duration current_second = std::chrono::floor<std::chrono::seconds>(now);
-  if (needs_own_date && unused_date > last_second && last_second >= current_second &&
-      last_second <= current_second + 1s)
+  if (needs_own_date && previous_second >= current_second && previous_second <= current_second + 1s)
     metadata.modification_time = current_second + 1s;
   set_replaced_date(metadata, *previous, now);
 }
