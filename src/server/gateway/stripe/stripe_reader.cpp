@@ -67,9 +67,6 @@ Task<Result<Bytes>> StripeReader::read_admitted_slice(std::uint32_t stripe, Byte
                                                       std::unique_ptr<Ticket> ticket, ReadOrder::Position* position,
                                                       TimePoint deadline, bool is_first) {
   IoContext context{requester_.io_class, ticket.get(), deadline, requester_.context.preload};
-  const TimePoint admission_time = pipeline_.runtime.now();
-  const bool is_traced = ticket && !lookup_.record.layout.is_small() && stripe == 0;
-  const bool is_reserved = ticket && ticket->is_reserved();
   const bool is_shared = stripe == 0 && slice.get_size() == lookup_.record.layout.get_stripe_size(0);
   const auto shared = is_shared ? std::exchange(first_stripe_, nullptr) : nullptr;
   if (shared) context.record_blocked();
@@ -90,7 +87,6 @@ Task<Result<Bytes>> StripeReader::read_admitted_slice(std::uint32_t stripe, Byte
   }
   deadline = context.deadline;
   if (!data.ok()) co_return translate_shed_timeout(data.status(), is_first ? ticket.get() : nullptr);
-  const TimePoint fetch_time = pipeline_.runtime.now();
   if (ticket) ticket->record_blocked();
   if (position != nullptr && !co_await position->wait_until_first(get_extended_deadline(requester_.context, deadline)))
     co_return absl::DeadlineExceededError("an earlier stripe was not read by the deadline");
@@ -98,16 +94,6 @@ Task<Result<Bytes>> StripeReader::read_admitted_slice(std::uint32_t stripe, Byte
           std::move(ticket), deadline, is_first ? requester_.context.reply_hold : nullptr, /*has_effect=*/!is_first);
       !status.ok())
     co_return status;
-  static const int trace_interval = std::getenv("TIERQ_TRACE") != nullptr ? std::atoi(std::getenv("TIERQ_TRACE")) : 0;
-  static thread_local int trace_count = 0;
-  if (is_traced && trace_interval > 0 && ++trace_count % trace_interval == 0) {
-    const auto to_us = [](Duration duration) { return duration.count() / 1000; };
-    fmt::print(stderr, "PHASES {} {} {} {} {} {} {} {} {}\n", to_us(requester_.start_time.time_since_epoch()) / 1000,
-               requester_.context.tenant, is_reserved ? 1 : 0,
-               to_us(lookup_time_ - requester_.start_time - lookup_.duration), to_us(lookup_.duration),
-               to_us(lookup_.cpu_delay.queue_wait + lookup_.cpu_delay.lateness), to_us(admission_time - lookup_time_), to_us(fetch_time - admission_time),
-               to_us(pipeline_.runtime.now() - fetch_time));
-  }
   co_return data;
 }
 
