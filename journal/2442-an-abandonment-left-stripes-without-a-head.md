@@ -28,3 +28,9 @@ The stripes of a lost version stay until its key is written or deleted, if the k
 
 ## Tests
 `OrphanedStripeTest.*` and `test_the_health_recovers_*`. `.HealthRecovers*` and the latter were expected failures.
+
+## Undone
+The independent check of the fixes showed that this collection loses data, so all of it but the collector's wait is reverted, and operator-10 is open again.
+If a key has returned to an earlier version, no audit counts it as incomplete, yet a late import still restores the later head. The guard for that case needs an anchor that names the object.
+Stripes whose anchors were lost, and parts whose heads were lost, had none, and were erased. After the import, 4 and 5 of 12 such objects were unreadable for good, and 6 of 8 multipart objects; without the change, none of 30.
+A health that stays `critical` is the smaller harm. A fix must first end the import of overwrites as well. The collector's wait erases nothing, and has no test of its own.

@@ -31,7 +31,6 @@ enum class MessageType : std::uint8_t {
   kProbeDisks = 47,
   kRestoreRecords = 170,
   kRetryRepair = 171,
-  kListCompleteGroups = 172,
   kListChanges = 185,
   kFetchRecords = 186,
   kCheckStop = 187,

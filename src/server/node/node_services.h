@@ -99,7 +99,7 @@ class NodeServices {
   MergeQueue merge_queue_;
   Repairer repairer_;
   Auditor auditor_;
-  ReferenceAuditor reference_auditor_{state_, environment_.server};
+  ReferenceAuditor reference_auditor_{state_};
   Scrubber scrubber_;
   ShardMigrator migrator_{state_};
   Sweeper sweeper_;

@@ -65,11 +65,6 @@ std::optional<Segment> find_anchored_segment(std::string_view key, const Record&
   return wire::decode<Segment>(record.metadata);
 }
 
-void stage_head_check(WriteBatch& batch, const Segment& segment) {
-  const Bytes first_key = make_tail_stripe_key(segment.key, segment.rank.version, segment.begin_stripe);
-  batch.put(make_storage_key(KeySpace::kSegmentCheck, get_successor(first_key)), wire::encode(SegmentCheck{segment}));
-}
-
 void stage_segment_checks(WriteBatch& batch, std::string_view key, const Record& previous, const Record& record) {
   if (previous.version == record.version) return;
   if (std::optional<Segment> segment = find_anchored_segment(key, record)) {
@@ -77,8 +72,11 @@ void stage_segment_checks(WriteBatch& batch, std::string_view key, const Record&
               wire::encode(SegmentCheck{std::move(*segment), Bytes(key)}));
   }
   if (!previous.whole_layout) return;
-  for (std::uint32_t stripe = 1; stripe < previous.whole_layout->get_stripe_count(); stripe += kSegmentStripeCount)
-    stage_head_check(batch, find_segment(key, previous, stripe));
+  for (std::uint32_t stripe = 1; stripe < previous.whole_layout->get_stripe_count(); stripe += kSegmentStripeCount) {
+    batch.put(
+        make_storage_key(KeySpace::kSegmentCheck, get_successor(make_tail_stripe_key(key, previous.version, stripe))),
+        wire::encode(SegmentCheck{find_segment(key, previous, stripe)}));
+  }
 }
 
 }  // namespace tierq

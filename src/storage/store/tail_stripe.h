@@ -57,9 +57,6 @@ Bytes encode_anchor_metadata(const Segment& segment);
 // Returns no value unless `record` of `key` is an anchor.
 std::optional<Segment> find_anchored_segment(std::string_view key, const Record& record);
 
-// Adds the check of a segment whose head may be gone.
-void stage_head_check(WriteBatch& batch, const Segment& segment);
-
 // Adds the checks that are due when `record` replaces `previous`, atomically with that change.
 void stage_segment_checks(WriteBatch& batch, std::string_view key, const Record& previous, const Record& record);
 

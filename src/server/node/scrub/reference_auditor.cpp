@@ -7,10 +7,8 @@
 #include <vector>
 
 #include "base/codec.h"
-#include "net/rpc/call.h"
 #include "runtime/concurrent_loop.h"
 #include "runtime/storage_keys.h"
-#include "server/node/scrub/orphaned_stripes.h"
 #include "server/s3/schema.h"
 #include "storage/protocol/record_reader.h"
 #include "storage/store/tail_stripe.h"
@@ -33,22 +31,11 @@ bool is_auditor(const Membership* membership) { return membership != nullptr && 
 
 }  // namespace
 
-ReferenceAuditor::ReferenceAuditor(NodeState node, rpc::Server& server)
-    : node_(node), shards_(node.maps), signal_(node.runtime), collection_signal_(node.runtime) {
+ReferenceAuditor::ReferenceAuditor(NodeState node) : node_(node), shards_(node.maps), signal_(node.runtime) {
   const Bytes value = node_.storage.get(make_results_key()).value_or(std::nullopt).value_or("");
   for (const GroupResult& result : wire::decode<std::vector<GroupResult>>(value).value_or(std::vector<GroupResult>()))
     results_[result.group] = result;
-  server.register_handler<ListCompleteGroups>([this](const ListCompleteGroups& request, const auto& responder) {
-    ListCompleteGroups::Reply reply;
-    for (const auto& [group, result] : results_) {
-      if (result.abandonment_epoch == request.abandonment_epoch && result.is_final && result.incomplete_count == 0 &&
-          request.split_count == node_.maps.get_map().split.count)
-        reply.groups.push_back(group);
-    }
-    responder.send_reply(reply);
-  });
   tasks_.spawn(run_audits());
-  tasks_.spawn(run_collections());
 }
 
 ReferenceAuditor::GroupResult ReferenceAuditor::get_result(GroupId group) const {
@@ -57,22 +44,14 @@ ReferenceAuditor::GroupResult ReferenceAuditor::get_result(GroupId group) const 
 }
 
 void ReferenceAuditor::save_result(GroupResult result) {
-  if (get_result(result.group) == result) return;
-  collection_signal_.notify();
+  const GroupResult previous = get_result(result.group);
+  if (previous.abandonment_epoch == result.abandonment_epoch && previous.incomplete_count == result.incomplete_count)
+    return;
   results_[result.group] = result;
   const auto results = std::views::values(results_);
   WriteBatch batch;
   batch.put(make_results_key(), wire::encode(std::vector<GroupResult>(results.begin(), results.end())));
   node_.storage.write(std::move(batch));
-}
-
-bool ReferenceAuditor::has_import_period_ended() const {
-  return abandonment_epoch_ != 0 && node_.maps.get_map().tombstone_epoch > abandonment_epoch_;
-}
-
-bool ReferenceAuditor::needs_audit(const GroupResult& result) const {
-  return result.abandonment_epoch != abandonment_epoch_ || result.incomplete_count > 0 ||
-         (has_import_period_ended() && !result.is_final);
 }
 
 void ReferenceAuditor::handle_map_change(const MapChanges& changes) {
@@ -84,9 +63,9 @@ void ReferenceAuditor::handle_map_change(const MapChanges& changes) {
   if (abandonment_epoch_ == 0 && results_.empty()) return;
   for (const auto& [group, membership] : node_.memberships.get_memberships()) {
     const GroupResult result = get_result(group);
-    if (is_auditor(membership.get()) && needs_audit(result)) schedules_[group].is_full |= result.incomplete_count > 0;
+    if (is_auditor(membership.get()) && (result.abandonment_epoch != abandonment_epoch_ || result.incomplete_count > 0))
+      schedules_[group].is_full |= result.incomplete_count > 0;
   }
-  collection_signal_.notify();
   signal_.notify();
 }
 
@@ -119,7 +98,7 @@ Task<> ReferenceAuditor::run_audits() {
       const bool is_full = schedules_[group].is_full;
       const Status status = co_await audit_group(membership, is_full);
       const GroupResult result = get_result(group);
-      if (status.ok() && !needs_audit(result)) {
+      if (status.ok() && result.incomplete_count == 0 && result.abandonment_epoch == abandonment_epoch_) {
         schedules_.erase(group);
         continue;
       }
@@ -130,55 +109,8 @@ Task<> ReferenceAuditor::run_audits() {
   }
 }
 
-Task<> ReferenceAuditor::run_collections() {
-  while (true) {
-    std::vector<MembershipPtr> memberships;
-    if (has_import_period_ended()) memberships = node_.memberships.list_memberships();
-    std::erase_if(memberships, [this](const MembershipPtr& membership) {
-      const GroupResult result = get_result(membership->membership_interval.group);
-      return !is_auditor(membership.get()) || needs_audit(result) || result.is_collected;
-    });
-    if (memberships.empty()) {
-      co_await collection_signal_.wait();
-      continue;
-    }
-    const Epoch epoch = abandonment_epoch_;
-    if (!(co_await wait_for_complete_groups()).ok() || epoch != abandonment_epoch_) continue;
-    for (const MembershipPtr& membership : memberships) {
-      if (!membership->is_synced()) continue;
-      const Status status = co_await collect_orphaned_stripes(node_, membership, epoch);
-      GroupResult result = get_result(membership->membership_interval.group);
-      result.is_collected = status.ok() && result.abandonment_epoch == epoch;
-      save_result(result);
-    }
-    co_await sleep_for(node_.runtime, kMinPause);
-  }
-}
-
-Task<Status> ReferenceAuditor::wait_for_complete_groups() {
-  const ClusterMap& map = node_.maps.get_map();
-  const ListCompleteGroups request{abandonment_epoch_, map.split.count};
-  std::vector<bool> is_complete(map.groups.size());
-  for (GroupId group = 0; group < is_complete.size(); ++group) {
-    while (!is_complete[group]) {
-      if (request.abandonment_epoch != abandonment_epoch_ || request.split_count != map.split.count)
-        co_return absl::AbortedError("the groups have changed");
-      rpc::Peer& auditor = node_.maps.get_node_peer(map.groups[group].disks[0].node);
-      const auto reply = co_await rpc::call(auditor, request, node_.runtime.now() + kLookupTimeout);
-      const ListCompleteGroups::Reply complete = reply.value_or(ListCompleteGroups::Reply());
-      for (const GroupId id : complete.groups) {
-        if (id < is_complete.size()) is_complete[id] = true;
-      }
-      if (!is_complete[group]) co_await sleep_for(node_.runtime, kMinPause);
-    }
-  }
-  co_return absl::OkStatus();
-}
-
 Task<Status> ReferenceAuditor::audit_group(MembershipPtr membership, bool is_full) {
-  GroupResult result{.group = membership->membership_interval.group,
-                     .abandonment_epoch = abandonment_epoch_,
-                     .is_final = has_import_period_ended()};
+  GroupResult result{membership->membership_interval.group, abandonment_epoch_};
   const bool logs_objects = get_result(result.group).incomplete_count == 0;
   // An abandoned group can return to an earlier record, whose stripes were collected in any group.
   is_full = is_full || node_.maps.get_map().groups[result.group].abandonment_epoch != 0;
@@ -207,8 +139,6 @@ Task<Status> ReferenceAuditor::audit_group(MembershipPtr membership, bool is_ful
     if (!status.ok()) co_return status;
     begin = page->next_key;
   }
-  const GroupResult previous = get_result(result.group);
-  result.is_collected = previous.is_collected && previous.abandonment_epoch == result.abandonment_epoch;
   save_result(result);
   co_return absl::OkStatus();
 }

@@ -6,7 +6,6 @@
 #include "server/node/startup/voted_epoch_table.h"
 #include "server/s3/bucket/configuration.h"
 #include "storage/protocol/consensus_key.h"
-#include "storage/protocol/segment_lookup.h"
 #include "storage/protocol/shard_reader.h"
 #include "storage/store/collection_entry.h"
 #include "storage/store/key_location.h"
@@ -41,10 +40,15 @@ Task<Result<s3::Manifest>> read_manifest(MapClient& maps, const Bytes& key, cons
   co_return s3::decode_stored<s3::Manifest>(*content);
 }
 
+// Only an anchor names the head. It is among the stripes of the same segment, and usually the first.
 Task<Result<bool>> check_tail_stripe(MapClient& maps, const KeyedRecord& tail_stripe, TimePoint deadline) {
-  const Result<std::optional<Segment>> found = co_await look_up_segment(maps, tail_stripe, deadline);
-  if (!found.ok()) co_return found.status();
-  const std::optional<Segment>& segment = *found;
+  std::optional<Segment> segment = find_anchored_segment(tail_stripe.key, tail_stripe.record);
+  const std::vector<Bytes> segment_keys = list_segment_keys(tail_stripe.key);
+  for (auto key = segment_keys.begin(); !segment && key != segment_keys.end(); ++key) {
+    const Result<Lookup> lookup = co_await look_up_record(maps, *key, {.deadline = deadline});
+    if (!lookup.ok()) co_return lookup.status();
+    segment = find_anchored_segment(*key, lookup->record);
+  }
   if (!segment) co_return false;
   const Result<Lookup> head = co_await look_up_record(maps, segment->key, {.deadline = deadline});
   if (!head.ok()) co_return head.status();
