@@ -98,14 +98,15 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
   [[nodiscard]] bool is_reserved() const override { return feedback.is_reserved; }
 
   [[nodiscard]] bool is_shed() const override {
+    // The gateway has kept a part of the client's timeout for the reply, so the disks may not be the cause.
+    if (has_slow_link_ || admission_.get_reply_delay() > Duration::zero()) return true;
     // A backlogged tenant's reserved request has waited behind its earlier ones, for admission and at the disks.
     // Until its deadline it may still commit.
     const bool is_over_reservation =
         !is_reserved() || (now() >= request_deadline && link_.get_client().get_flow_status(tenant).is_backlogged);
     const bool is_deferred = is_over_reservation && admission_.congestion_time_ >= release_time;
     const bool is_released_late = release_time - arrival_time_ > expiry - release_time;
-    return (is_deferred || is_released_late || admission_.get_reply_delay() > Duration::zero()) &&
-           admission_.receipt_time_ > now() - kMaxReceiptAge;
+    return (is_deferred || is_released_late) && admission_.receipt_time_ > now() - kMaxReceiptAge;
   }
 
   [[nodiscard]] Duration get_min_hedge_delay() const override {
@@ -204,6 +205,7 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
   TierqAdmission& admission_;
   SequencerLink& link_;
   TimePoint arrival_time_ = now();
+  bool has_slow_link_ = admission_.get_reply_delay() > Duration::zero();
   bool has_io_ = false;
   bool is_completed_ = false;
 };

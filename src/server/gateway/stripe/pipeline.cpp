@@ -187,8 +187,11 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_write(const Requester& req
 }
 
 Duration Pipeline::get_commit_time(Duration timeout) const {
-  return std::min((kCommitTimeFactor * commit_latency.get_bound()) + qos::get_latency_allowance(get_profile().io_time),
-                  timeout / kMaxCommitTimeDivisor);
+  const Duration usual_time =
+      std::min((kCommitTimeFactor * commit_latency.get_bound()) + qos::get_latency_allowance(get_profile().io_time),
+               timeout / kMaxCommitTimeDivisor);
+  // On a saturated network, each of the commit's rounds may wait as long as a reply does.
+  return std::max(usual_time, std::min(kCommitTimeFactor * admission->get_reply_delay(), timeout / 2));
 }
 
 Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_metadata_request(const Requester& requester) const {
