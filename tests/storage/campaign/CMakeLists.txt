@@ -65,8 +65,8 @@ endforeach()
 
 # A group has two survivors after `recover --lost`, so no majority of it confirms the recovery. The nodes that have
 # missed it, and that hold the group's records, are still refused 120 s after the partition has healed.
-add_test(NAME KnownIssueMissedRecovery.partitions_seed_603 COMMAND fault_campaign --first-seed 603 --part partitions)
-set_tests_properties(KnownIssueMissedRecovery.partitions_seed_603
+add_test(NAME KnownIssueMissedRecovery.partitions_seed_466 COMMAND fault_campaign --first-seed 466 --part partitions)
+set_tests_properties(KnownIssueMissedRecovery.partitions_seed_466
                      PROPERTIES LABELS campaign PASS_REGULAR_EXPRESSION "node-3 is down in the map")
 
 # All groups have served without the copy's volume, but the restart of their nodes makes the leader forget that.
