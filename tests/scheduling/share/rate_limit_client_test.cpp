@@ -66,15 +66,20 @@ class RateLimitClientTest : public testing::Test {
   }
 
   Task<> send_requests(std::size_t gateway, Duration min_delay, Duration max_delay) {
+    return send_requests(gateway, min_delay, max_delay, kTenant, history);
+  }
+
+  Task<> send_requests(std::size_t gateway, Duration min_delay, Duration max_delay, TenantId tenant,
+                       TenantHistory& tenant_history) {
     SimProcess& process = get_gateway(gateway);
     const Cost price = kRequestUnits * cluster.get_map().disk_profile.get_unit_cost();
     for (;;) {
       co_await sleep_for(process, process.get_random().draw_duration(0ms, 800ms));
-      if (!clients[gateway].try_charge_limit_share(kTenant, price, 0)) {
-        co_await clients[gateway].wait_for_limit_share(kTenant, price, kNever);
+      if (!clients[gateway].try_charge_limit_share(tenant, price, 0)) {
+        co_await clients[gateway].wait_for_limit_share(tenant, price, kNever);
       }
       co_await sleep_for(process, process.get_random().draw_duration(min_delay, max_delay));
-      history.completions.push_back({cluster.now(), kRequestUnits});
+      tenant_history.completions.push_back({cluster.now(), kRequestUnits});
     }
   }
 
@@ -495,6 +500,65 @@ TEST_F(BrokerClientTest, ABrokerTakesALowerLimitFromAGateway) {
   cluster.run_for(2s);
   EXPECT_GT(history.sum_completions(12'100ms, 13'100ms), 0);
   EXPECT_LE(history.sum_completions(12'100ms, 13'100ms), (2 * 100) + 100);
+}
+
+// Only the gateways have version 4 of the tenant table, which sets the tenant's first limit. The parameter is whether
+// the members' version has the tenant.
+class FirstLimitBrokerTest : public BrokerClientTest, public testing::WithParamInterface<bool> {
+ protected:
+  static constexpr TenantId kNewTenant = 2;
+
+  FirstLimitBrokerTest() {
+    TenantDelta delta{.version = 2, .last_id = get_last_id()};
+    if (GetParam()) delta.changed.push_back({.id = kNewTenant});
+    cluster.store_tenants(delta);
+    for (share::RateLimitClient& client : clients) client.set_policy_version(2);
+    tasks->spawn(send_requests(0, 1us, 2us, kTenant, other_history));  // Renews the broker's lease.
+    cluster.run_for(2s - cluster.now());
+    for (share::RateLimitClient& client : clients) {
+      client.set_policy_version(4);
+      client.set_tenant(kNewTenant, policy);
+    }
+    for (std::size_t index = 0; index < 100 * kGatewayCount; ++index)
+      tasks->spawn(send_requests(index % kGatewayCount, 1us, 2us, kNewTenant, history));
+  }
+
+  static TenantId get_last_id() { return GetParam() ? kNewTenant : kTenant; }
+
+  const TenantPolicy policy{.limit = 300};
+  TenantHistory other_history;
+};
+INSTANTIATE_TEST_SUITE_P(MembersHaveTenant, FirstLimitBrokerTest, testing::Bool());
+
+TEST_P(FirstLimitBrokerTest, TheBrokerTakesTheLimitFromAGateway) {
+  cluster.run_for(20s);
+  EXPECT_GE(history.sum_completions(2s, 3s), 300);
+  EXPECT_GE(history.sum_completions(12s, 22s), 2900);
+  EXPECT_LE(history.get_max_window(), get_window_bound(policy));
+}
+
+TEST_P(FirstLimitBrokerTest, CompletionsCountAcrossLaterTableVersions) {
+  cluster.run_for(5s);
+  cluster.store_tenants({.version = 3, .last_id = get_last_id()});
+  cluster.run_for(10s);
+  cluster.store_tenants({.version = 4, .last_id = kNewTenant, .changed = {{.id = kNewTenant, .policy = policy}}});
+  cluster.run_for(10s);
+  for (Duration begin = 2s; begin <= 17s; begin += 5s)
+    EXPECT_GE(history.sum_completions(begin, begin + 10s), 2900) << to_seconds(begin);
+  EXPECT_LE(history.get_max_window(), get_window_bound(policy));
+}
+
+TEST_F(BrokerClientTest, ABrokerWithoutALeaseServesAFirstLimitThatOnlyGatewaysHave) {
+  cluster.store_tenants({.version = 2, .changed = {{.id = kTenant}}});
+  for (share::RateLimitClient& client : clients) {
+    client.set_policy_version(3);
+    client.set_tenant(kTenant, {.limit = 300});
+  }
+  cluster.run_for(2s - cluster.now());
+  start_load(1us, 2us);
+  cluster.run_for(15s);
+  EXPECT_GE(history.sum_completions(2s, 3s), 300);
+  EXPECT_LE(history.get_max_window(), get_window_bound({.limit = 300}));
 }
 
 // Six members are cut off with gateway 0, and are replaced as after `node declare-lost`.

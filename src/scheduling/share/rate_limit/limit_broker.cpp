@@ -60,7 +60,8 @@ void LimitBroker::update_tenants() {
   if (std::exchange(policy_version_, table_.get_version()) == table_.get_version()) return;
   claims_.set_policy_version(table_.get_version());
   absl::erase_if(tenants_, [&](const auto& entry) {
-    if (table_.find_by_id(entry.first) != nullptr) return false;
+    // A tenant that is newer than the table keeps its account.
+    if (!table_.is_removed(entry.first)) return false;
     claims_.remove_tenant(entry.first);
     return true;
   });
@@ -123,22 +124,26 @@ void LimitBroker::settle_tokens(TenantEntry* tenant, Flow& flow, Cost price,
                                        time + kCompletionTimeStep - (time.time_since_epoch() % kCompletionTimeStep));
 }
 
-// The next version of the table replaces the policy.
+// A first limit counts as a lower one. The next version of the table that has the tenant replaces the policy.
 void LimitBroker::lower_limit(TenantEntry& tenant, const TokenFlow& report) {
-  const double limit = tenant.policy.limit.value_or(0);
-  if (!(report.limit > 0) || (report.limit >= limit && report.burst >= tenant.policy.burst)) return;
-  tenant.policy.limit = std::min(limit, report.limit);
-  tenant.policy.burst = std::clamp(report.burst, Duration{}, tenant.policy.burst);
-  claims_.set_tenant(report.tenant, tenant.policy);
+  TenantPolicy& policy = tenant.policy;
+  if (policy.limit && report.limit >= *policy.limit && report.burst >= policy.burst) return;
+  policy.burst = std::max(policy.limit ? std::min(report.burst, policy.burst) : report.burst, Duration{});
+  policy.limit = std::min(policy.limit.value_or(report.limit), report.limit);
+  tenant.claim = claims_.set_tenant(report.tenant, policy);
 }
 
 void LimitBroker::apply_report(Session& session, const TokenFlow& report) {
   Flow& flow = session.flows[report.tenant];
   const TokenFlow previous = std::exchange(flow.report, report);
+  if (session.policy_version > table_.get_version() && report.limit > 0 && std::isfinite(report.limit) &&
+      !table_.is_removed(report.tenant) &&
+      get_shard_index(report.tenant, claims_.get_session_count()) == group_index_) {
+    lower_limit(tenants_[report.tenant], report);
+  }
   const auto entry = tenants_.find(report.tenant);
   TenantEntry* tenant = entry == tenants_.end() ? nullptr : &entry->second;
   const bool is_limited = tenant != nullptr && tenant->policy.limit;
-  if (is_limited && session.policy_version > table_.get_version()) lower_limit(*tenant, report);
   if (const Cost debt = report.spent_total + report.returned_total - flow.granted_total; debt > Cost{}) {
     flow.granted_total += debt;
     if (is_limited) {
@@ -150,7 +155,7 @@ void LimitBroker::apply_report(Session& session, const TokenFlow& report) {
                 session.arrival_time - std::min(report.sent_age, qos::kPromiseWindow));
   settle_tokens(tenant, flow, report.returned_total - previous.returned_total, std::nullopt);
   if (!is_limited) {
-    // The gateway has yet to learn that the limit is gone, or this node that it exists.
+    // The gateway has yet to learn that the limit is gone.
     if (table_.get_version() >= session.policy_version)
       flow.granted_total = std::max(flow.granted_total, report.required_total);
     return;

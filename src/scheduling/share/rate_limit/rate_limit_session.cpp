@@ -8,7 +8,7 @@ namespace tierq::share {
 namespace {
 
 // A gateway that regains its lease waits this long for a tenant table that only other gateways have. No change in it
-// has been acknowledged, and the controllers may be down.
+// has been acknowledged, and the controllers may be down. A broker takes those limits from the gateways' requests.
 constexpr Duration kPolicyTimeout = 2s;
 
 // The longest that tenants without a limit wait for the tenant table after a pause, if the group does not answer.
@@ -175,7 +175,7 @@ Task<std::vector<WriteClaims::Reply>> RateLimitSession::write_claims(std::vector
   if (replies.empty()) co_return replies;
   if (std::exchange(lease_expiry_, std::max(get_lease_expiry(), send_time + lease)) == kNever) {
     lease_start_time_ = send_time;
-    policy_deadline_ = send_time + kPolicyTimeout;
+    policy_deadline_ = is_broker_ ? TimePoint::min() : send_time + kPolicyTimeout;
     required_policy_version_ = std::numeric_limits<std::uint64_t>::max();
   }
   // A member measured its duration before now, so each estimate is late rather than early.
