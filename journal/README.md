@@ -736,3 +736,49 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [2161](2161-transfers-above-the-limit.md) Transfers collapsed above the limit
 - [2162](2162-cancellations-refused-other-clients.md) One client's cancellations made the gateway refuse another
 - [2200](2200-open-bugs-after-the-checks-of-0.7.0.md) Open bugs from the independent checks of 0.7.0
+- [2250](2250-where-the-time-goes-on-600-nodes.md) Where the time goes on 600 nodes
+- [2251](2251-reports-follow-the-disks-speed.md) Reports to the sequencers follow the disks' speed
+- [2252](2252-a-gateway-bounds-its-work-on-a-saturated-network.md) A gateway bounds its work on a saturated network
+- [2253](2253-the-sequencer-scanned-every-flow.md) The sequencer scanned every flow ten times a second
+- [2300](2300-brokers-for-limits.md) Brokers for limits (claims-1)
+- [2301](2301-limits-under-long-round-trips.md) Limits under long round trips
+- [2302](2302-a-first-limit-that-only-gateways-have.md) A first limit that only the gateways have
+- [2320](2320-predicting-unseen-keys.md) Lookups of unseen keys asked nine members
+- [2321](2321-releases-in-the-commit.md) Write notices had nothing to batch
+- [2322](2322-choosing-members-by-delay.md) Choosing members by their delay
+- [2323](2323-rounds-that-stay.md) Why a request still makes 10.8 calls
+- [2340](2340-what-an-idle-cluster-does.md) What a large cluster does without requests
+- [2341](2341-one-owner-per-sweep.md) Every gateway thread swept every tenant
+- [2342](2342-later-pings.md) Later pings
+- [2343](2343-the-leader-at-600-nodes.md) The leader at 600 nodes
+- [2344](2344-searches-in-step.md) After a partition, all nodes searched for the leader in step
+- [2360](2360-the-row-cache.md) The row cache
+- [2361](2361-a-hashed-memtable.md) A hashed memtable instead of a journal
+- [2362](2362-cheap-collection.md) Collecting overwritten shards (limits-2)
+- [2363](2363-a-stall-of-busy-nodes.md) A short stall of busy nodes fed itself (C3)
+- [2364](2364-what-a-node-costs-now.md) What a node costs now
+- [2380](2380-tls-records-without-libssl.md) TLS records without libssl
+- [2381](2381-huge-pages-for-the-heap.md) Huge pages for the start of the heap
+- [2382](2382-bare-acknowledgements.md) Bare acknowledgements
+- [2383](2383-reusing-freed-blocks.md) Reusing the block that was freed last
+- [2384](2384-what-a-call-costs.md) What a call costs in the runtime
+- [2400](2400-where-the-time-of-a-repair-goes.md) Where the time of a repair goes, and late nodes
+- [2401](2401-nodes-that-only-look-idle.md) The slowest nodes got the most slots of a repair
+- [2402](2402-timeouts-of-repair-reads.md) Repair used the tenants' timeouts
+- [2403](2403-reads-avoid-the-bottlenecks-of-a-repair.md) Reads avoid the disks that a repair waits for
+- [2404](2404-small-objects-and-missed-writes.md) The repair of small objects waited for the network
+- [2420](2420-ci-time-under-the-sanitizers.md) The time that CI takes under the sanitizers
+- [2421](2421-huvela-in-the-simulator.md) huvela.toml in the simulator
+- [2440](2440-a-form-needed-its-size-first.md) A form needed its file's size first (review-4, limits-3)
+- [2441](2441-an-overtaken-put-got-a-later-date.md) An overtaken PUT got a later date (clients-1)
+- [2442](2442-an-abandonment-left-stripes-without-a-head.md) An abandonment left stripes without a head (operator-10)
+- [2443](2443-deletes-outlived-their-rules.md) Deletes outlived their lifecycle rules (J8)
+- [2444](2444-revoked-configurations-after-a-restore.md) Revoked configurations returned after a restore (J1)
+- [2445](2445-an-import-skipped-old-keys-silently.md) An import skipped old keys silently (J5)
+- [2446](2446-stalled-https-downloads-held-uncounted-memory.md) Stalled HTTPS downloads held uncounted memory (J26)
+- [2447](2447-a-gateway-shared-its-racks-wrong-clock.md) A gateway shared its rack's wrong clock (L3)
+- [2448](2448-unconfirmed-writes-on-returning-nodes.md) Unconfirmed writes on returning nodes (L1)
+- [2449](2449-attempts-at-rollbacks-with-evidence.md) Three attempts that failed (L2, J9, and a slot that was emptied twice)
+- [2450](2450-no-mac-covered-the-release-number.md) No MAC covered the release number (J18)
+- [2451](2451-the-list-of-earlier-dates-was-incomplete.md) The list of a key's earlier dates was incomplete
+- [2470](2470-aes-gcm-message-without-a-tag.md) An AES-GCM message without a tag
