@@ -35,6 +35,10 @@ Response make_error_response(const Status& status, std::string_view request_id) 
   return response;
 }
 
+TimePoint get_usable_deadline(const ObjectService& objects, TimePoint deadline, TimePoint now) {
+  return deadline <= now || deadline == kNever ? deadline : now + objects.get_usable_timeout(deadline - now);
+}
+
 RequestOutcome classify_error(const Status& status, int http_status) {
   if (is_busy(status)) return RequestOutcome::kBusy;
   if (http_status == 404) return RequestOutcome::kOk;
@@ -131,8 +135,7 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
   if (!options.ok()) co_return options.status();
   // Until its turn, the request holds nothing of its tenant's shares. It keeps half of its time for the rest.
   const TimePoint now = runtime_.now();
-  if (options->deadline > now && options->deadline != kNever)
-    options->deadline = now + objects_.get_usable_timeout(options->deadline - now);
+  options->deadline = get_usable_deadline(objects_, options->deadline, now);
   const Duration timeout = std::min(options->deadline, now + kAdmissionTimeout) - now;
   const TenantId cpu_account = get_cpu_account(identity->tenant, identity->traffic_class);
   const bool has_turn = co_await objects_.get_resources().cpu.wait_for_turn(

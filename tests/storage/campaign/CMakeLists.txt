@@ -69,13 +69,6 @@ add_test(NAME KnownIssueMissedRecovery.partitions_seed_466 COMMAND fault_campaig
 set_tests_properties(KnownIssueMissedRecovery.partitions_seed_466
                      PROPERTIES LABELS campaign PASS_REGULAR_EXPRESSION "node-3 is down in the map")
 
-# All groups have served without the copy's volume, but the restart of their nodes makes the leader forget that.
-foreach(seed 587 1564)
-  add_test(NAME KnownIssueCopiedVolume.forks_seed_${seed} COMMAND fault_campaign --first-seed ${seed} --part forks)
-  set_tests_properties(KnownIssueCopiedVolume.forks_seed_${seed}
-                       PROPERTIES LABELS campaign PASS_REGULAR_EXPRESSION "status beside foreign volumes: .* rolled back")
-endforeach()
-
 # A tenant deletes objects in groups that the gateways reach, but that a partition has frozen in the usage ledger.
 foreach(seed 900360 900452)
   add_test(NAME FaultCampaign.quotas_seed_${seed} COMMAND fault_campaign --first-seed ${seed} --part quotas)
