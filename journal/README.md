@@ -740,6 +740,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [2251](2251-reports-follow-the-disks-speed.md) Reports to the sequencers follow the disks' speed
 - [2252](2252-a-gateway-bounds-its-work-on-a-saturated-network.md) A gateway bounds its work on a saturated network
 - [2253](2253-the-sequencer-scanned-every-flow.md) The sequencer scanned every flow ten times a second
+- [2254](2254-figures-of-0.8.0-on-one-machine.md) Figures of 0.8.0 on one machine
 - [2300](2300-brokers-for-limits.md) Brokers for limits (claims-1)
 - [2301](2301-limits-under-long-round-trips.md) Limits under long round trips
 - [2302](2302-a-first-limit-that-only-gateways-have.md) A first limit that only the gateways have
