@@ -37,8 +37,8 @@ A stripe read needs at least one I/O and two idle round trips: 64 ms in D, and 3
 | D | adef74e4 | 3 | 100% | 11.8 | 381; 502 | 27.1 s | `reservation` (26), `repair_floor` (14.9%) |
 | D | 0f900a02 | 4 | 100% | 11.7 | 678; 824 | 25.6 s | `reservation` (520) |
 | Half of D | 0f900a02 | 4 | 100% | 12.4 | 1,058; 2,132 | 29.6 s | `saved`, `answered`, `reservation` (406), `repair_floor`. One machine lost 5.3 cores. |
-| B | 0.7.0 | 5 | 36%, and none from second 36 | 56.6 | 8,308; failed | Never | All but `limit`. 23 leaders. |
-| B | 46f6a0cc | 1 | 36%, and none from second 36 | 58.3 | 8,744; failed | 77.8 s | All but `limit`. 11 leaders. |
+| B | 0.7.0 | 5 | 36%, and almost none from second 36 | 56.6 | 8,308; failed | Never | All but `limit`. 23 leaders. |
+| B | 46f6a0cc | 1 | 36%, and almost none from second 36 | 58.3 | 8,744; failed | 77.8 s | All but `limit`. 11 leaders. |
 | B without limits | 57403e89 | 2 | 98% | 13.2 | 3,364; failed | 43.7 s, then missed writes | `answered`, `reservation`, `repair_floor`, `degraded`. 2 leaders. |
 | B | adef74e4 | 3 | 100% | 12.6 | 983; 1,421 | 29.8 s | `reservation` (1,461), `repair_floor` (14.8%) |
 | B | 0f900a02 | 4 | 99% | 12.4 | 2,139; 11,356 | 27.3 s | `saved`, `answered` (3 attempts), `reservation` (1,808), `repair_floor` (just under 15%), `degraded` |
@@ -75,7 +75,7 @@ The brokers ([2300](2300-brokers-for-limits.md)) removed the first wait. Fewer p
 | Half of the nodes have restored their shards, from the kill | 19 s | 19 s | 18 s |
 | 90% | 25 s | 23 s | 23 s |
 | The last slot is whole (the limit is 10.5 s) | 31.5 s | 25.6 s | 26.2 s |
-| The last missed write is restored | 40 s | 40 s | 40 s |
+| The last missed write is restored, which is at the end of the load | 40 s | 40 s | 40 s |
 | The last tenth of the nodes: bytes; cores withheld, against the others' | 0.9 times; 2.4 against 0.9 | 2.7 times; 1.6 against 1.5 | 0.4 times; 2.4 against 0.8 |
 | A machine from second 3 to 20: computing, kernel and sending, withheld, waiting | 13, 24, 13, 50% | 7, 21, 19, 52% | 11, 25, 11, 52% |
 | A node's thread: computing, kernel, waiting for a core, otherwise waiting | 5, 3, 4, 89% | 3, 2, 2, 93% | 4, 3, 4, 89% |

@@ -23,7 +23,7 @@ Three of 0.7.0's six runs, and two of 0.8.0's six, had a p99 of 27 to 255 ms wit
 `repair_floor` now holds in all six runs, and `reservation` in none.
 
 - With 600 nodes, the product takes 23 of the 32 cores. The worst window always ends one to two seconds after the node is out, when all 600 processes apply the map and begin to merge. The first attempt removed periodic work and calls (de0f0e61: 5, 3 and 2 tenants short). The second added the changes to repair (0f900a02: 1, 3 and 4). That second was not profiled.
-- With 1,000 nodes, the same tenant gets 2 of its 7.5 units in all three runs, as with 0.7.0. That points to the scheduling of tiny tenants with limits, and not to CPU time. The independent check of the brokers found such tenants 12-70% short without any fault, in 3 of 9 seeds with nine gateway threads, and in 2 of 9 with 0.7.0.
+- With 1,000 nodes, the same tenant gets 2 of its 7.5 units in all three runs, and 0.7.0 had the same worst margin. That points to the scheduling of tiny tenants with limits, and not to CPU time. The independent check of the brokers found such tenants 12-70% short without any fault, in 3 of 9 seeds with nine gateway threads, and in 2 of 9 with 0.7.0.
 
 ## The scheduling campaign
 Of the `realistic` seeds 1-69, 17 break a promise at 46f6a0cc and 15 at 0f900a02. With 16 gateways, 23 of 94 seeds do with brokers, and 20 without ([2300](2300-brokers-for-limits.md)).
