@@ -19,6 +19,9 @@ It fell by 19% in `node-loss.toml` and by 8% through S3. At a fixed rate, the ba
 ## Stalls without steal
 Three of 0.7.0's six runs, and two of 0.8.0's six, had a p99 of 27 to 255 ms with almost no steal. Their medians were mostly normal. The three runs of de0f0e61 on another machine had none. The cause is not traced.
 
+## Past the first minute
+One run of `node-loss.toml` for 100 s (04b9c103, on another machine) broke no promise, and took 258 µs per request. 0.7.0 had collapsed in one of three such runs, so one run does not close that known issue.
+
 ## 600 and 1,000 processes
 `repair_floor` now holds in all six runs, and `reservation` in none.
 
