@@ -16,6 +16,8 @@ The later version's steal includes a run of `node-loss-600.toml`. So this releas
 ## The aim of half the CPU time is missed
 It fell by 19% in `node-loss.toml` and by 8% through S3. At a fixed rate, the batch interval turns savings into wake-ups. [2384](2384-what-a-call-costs.md) has what is left: one `send` and one `recv` per message, and cache misses.
 
+The saturation rate rose by about 40%, where the target was to double it. At the highest rates that held, a request took 194-235 µs, against 252-275. Those runs last 15 s, so the rate with collection is not measured.
+
 ## Stalls without steal
 Three of 0.7.0's six runs, and two of 0.8.0's six, had a p99 of 27 to 255 ms with almost no steal. Their medians were mostly normal. The three runs of de0f0e61 on another machine had none. The cause is not traced.
 
