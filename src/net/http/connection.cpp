@@ -38,7 +38,7 @@ class ClientConnection final : public Exchange {
       state_.is_reading_head = false;
       if (status.ok()) {
         co_await handler.handle_exchange(*this);
-        has_tenant_ = false;
+        is_cancellable_ = false;
         state_.entry.set_idle();
       } else if (absl::IsInvalidArgument(status)) {
         const std::string message = get_message(status) + "\n";
@@ -64,9 +64,12 @@ class ClientConnection final : public Exchange {
 
   Status set_tenant(TenantId tenant) override {
     stream_.set_tenant(tenant);
-    has_tenant_ = true;
-    cancel_if_gone();
     return state_.entry.set_active(tenant);
+  }
+
+  void enable_cancellation() override {
+    is_cancellable_ = true;
+    cancel_if_gone();
   }
 
   Cancellation* get_cancellation() override { return &state_.cancellation; }
@@ -157,7 +160,7 @@ class ClientConnection final : public Exchange {
   }
 
   void cancel_if_gone() {
-    if (has_tenant_ && stream_.has_hung_up()) state_.cancellation.request_cancel();
+    if (is_cancellable_ && stream_.has_hung_up()) state_.cancellation.request_cancel();
   }
 
   Task<Status> read_head() {
@@ -262,7 +265,7 @@ class ClientConnection final : public Exchange {
   std::optional<std::uint64_t> unsent_size_;  // Of the response body, once the head has been sent.
   bool continue_pending_ = false;
   bool keep_alive_ = false;
-  bool has_tenant_ = false;  // The current request has proved a key.
+  bool is_cancellable_ = false;  // The current request.
   bool is_reading_body_ = false;
   int repetition_count_ = 0;
   Timer interim_timer_{runtime_.get_timers(), [this] { repeat_continue(); }};

@@ -72,7 +72,10 @@ class Exchange {
   // After `set_tenant`: charges the connection's CPU time to `account` instead of the tenant.
   virtual void set_cpu_account(TenantId /*account*/) {}
 
-  // After `set_tenant`, the handler's task is cancelled through this when the client ends its stream. May be null.
+  // From now on, the handler's task is cancelled when the client ends its stream.
+  virtual void enable_cancellation() {}
+
+  // Through which that happens. May be null.
   virtual Cancellation* get_cancellation() { return nullptr; }
 
   // Reads at least one byte into `buffer`, which must not be empty, or returns 0 at the end of the body. The first call

@@ -71,6 +71,11 @@ TimePoint TenantStore::make_deadline() const {
   return std::min({options_.deadline, runtime_.now() + timeout, charged_ ? kNever : first_charge_deadline_});
 }
 
+Task<> TenantStore::delay_request(Duration delay) const {
+  if (has_client_deadline()) delay = std::clamp((options_.deadline - runtime_.now()) / 2, Duration{}, delay);
+  co_await sleep_for(runtime_, delay);
+}
+
 Status TenantStore::check_transfer_backlog() const {
   const ContinuationDelay delay = objects_.estimate_continuation_delay(tenant_, traffic_class_);
   if (charged_ || must_wait_ || options_.preload ||

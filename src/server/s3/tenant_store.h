@@ -75,6 +75,9 @@ class TenantStore {
 
   [[nodiscard]] bool has_client_deadline() const { return options_.deadline != kNever; }
 
+  // Sleeps for `delay`, but leaves the request half of the time until its client's deadline.
+  [[nodiscard]] Task<> delay_request(Duration delay) const;
+
   // Of an operation that starts now.
   [[nodiscard]] TimePoint make_deadline() const;
 

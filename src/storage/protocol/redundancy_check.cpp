@@ -55,8 +55,8 @@ void RedundancyCheck::add_stored_tail_stripe(std::string_view tail_stripe_key, E
   losses_.add_holders(group, epoch, disks);
 }
 
-Task<Status> RedundancyCheck::read_part(Part& part, Duration timeout) {
-  const Result<Lookup> lookup = co_await look_up_record(maps_, part.key, {.deadline = runtime_.now() + timeout});
+Task<Status> RedundancyCheck::read_part(Part& part, TimePoint deadline) {
+  const Result<Lookup> lookup = co_await look_up_record(maps_, part.key, {.deadline = deadline});
   if (!lookup.ok()) co_return lookup.status();
   if (!lookup->record.exists) co_return absl::NotFoundError("a part of the object does not exist");
   part.version = lookup->record.version;
@@ -64,15 +64,15 @@ Task<Status> RedundancyCheck::read_part(Part& part, Duration timeout) {
   co_return absl::OkStatus();
 }
 
-Task<Status> RedundancyCheck::add_parts(std::vector<Bytes> keys, Duration lookup_timeout) {
+Task<Status> RedundancyCheck::add_parts(std::vector<Bytes> keys, Duration lookup_timeout, TimePoint deadline) {
   if (keys.empty()) co_return absl::OkStatus();
+  const auto get_lookup_deadline = [&] { return std::min(deadline, runtime_.now() + lookup_timeout); };
   const std::size_t first_index = parts_.size();
   for (const Bytes& key : keys) parts_.push_back({.key = key_.substr(0, sizeof(TenantId)) + key, .stripe_count = 1});
   const Status status = co_await run_concurrently(runtime_, keys.size(), kMaxConcurrency, [&](std::size_t index) {
-    return read_part(parts_[first_index + index], lookup_timeout);
+    return read_part(parts_[first_index + index], get_lookup_deadline());
   });
-  if (absl::IsNotFound(status) && co_await check_superseded(runtime_.now() + lookup_timeout))
-    co_return absl::OkStatus();
+  if (absl::IsNotFound(status) && co_await check_superseded(get_lookup_deadline())) co_return absl::OkStatus();
 
   // Every stripe was stored with enough shards, in the epoch of its version or later. For many stripes it is cheaper
   // to show that no disk has failed since then than to count them.

@@ -28,7 +28,7 @@ class RedundancyCheck {
 
   // Extends the check to the committed objects `keys` of the same tenant, whose id they omit. Fails with kNotFound if
   // one does not exist, unless the write is superseded.
-  Task<Status> add_parts(std::vector<Bytes> keys, Duration lookup_timeout);
+  Task<Status> add_parts(std::vector<Bytes> keys, Duration lookup_timeout, TimePoint deadline);
 
   // Succeeds once the check holds, or the write is superseded. Never fails as busy. `context.ticket` is used for the
   // shards of `record` alone. Calls must not overlap.
@@ -55,7 +55,7 @@ class RedundancyCheck {
   };
 
   [[nodiscard]] GroupId find_group(std::string_view key) const;
-  Task<Status> read_part(Part& part, Duration timeout);
+  Task<Status> read_part(Part& part, TimePoint deadline);
 
   // Advances `cursor` past the next stripe that has to be counted. Returns no value after the last.
   std::optional<Stripe> take_next_stripe(Cursor& cursor) const;

@@ -108,7 +108,6 @@ class IsolationTest(TmpfsTest):
         self.assertLess(max(later - earlier for earlier, later in zip(times, times[1:])), 8,
                         "the seconds without a successful upload")
 
-    @expect_failure
     def test_abandoned_anonymous_requests_are_cancelled(self):
         requests = [encode_anonymous_get(f"/tenant:{path[1:]}")
                     for path in self.start_public_bucket(limit=20).put_objects("/site/", 150, 4 * KIB)]
@@ -128,7 +127,6 @@ class IsolationTest(TmpfsTest):
         time.sleep(1.5)
         self.assertLess(measure_duration(read_object), 2, "the seconds of the only live request")
 
-    @expect_failure
     def test_anonymous_listings_do_not_delay_the_tenants_own(self):
         client = self.start_public_bucket(limit=50)
         client.put_objects("/site/" + "k" * 200, 1000, 0, {"x-amz-meta-note": "m" * 2000})
@@ -138,7 +136,6 @@ class IsolationTest(TmpfsTest):
         require_condition(load.list_success_times(), "no anonymous listing has succeeded")
         self.assertLess(statistics.median(latencies), 1.5, "the seconds of a listing of one key")
 
-    @expect_failure
     def test_completions_are_answered_by_their_deadline_during_a_pause(self):
         cluster = self.start_cluster(12, node={"disks_per_node": 2}, disk={"io_time": "1ms"})
         client = cluster.add_tenant("--reservation", 10_000)  # Allows concurrent listings.
@@ -155,7 +152,6 @@ class IsolationTest(TmpfsTest):
             self.assertLess(max(sample.latency for sample in load.samples), 2.5, "the seconds of the slowest reply")
             cluster.wait_until_healthy()
 
-    @expect_failure
     def test_requests_are_answered_by_their_deadline_after_an_interrupted_bucket_deletion(self):
         client = self.start_cluster(disk={"io_time": "2ms"}).add_tenant()
         fields, latencies = {"x-tierq-timeout-ms": "200"}, []

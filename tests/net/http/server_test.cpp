@@ -35,7 +35,9 @@ class EchoHandler final : public Handler {
     std::string text(exchange.get_request().target);
     arrival_time = exchange.get_arrival_time();
     for (const Field& field : exchange.get_request().fields) {
-      if (field.name == "tenant" && !exchange.set_tenant(std::stoul(std::string(field.value))).ok()) text = "/busy";
+      if (field.name != "tenant") continue;
+      exchange.enable_cancellation();
+      if (!exchange.set_tenant(std::stoul(std::string(field.value))).ok()) text = "/busy";
     }
     if (text == "/block" || text == "/commit") {
       const Cancellation::Guard guard(text == "/commit" ? exchange.get_cancellation() : nullptr);

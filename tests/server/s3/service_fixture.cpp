@@ -18,6 +18,7 @@ class MemoryExchange final : public http::Exchange {
   }
 
   [[nodiscard]] const http::RequestHead& get_request() const override { return head_; }
+  void enable_cancellation() override { reply.is_cancellable = true; }
   Cancellation* get_cancellation() override { return cancellation_; }
 
   Task<Result<std::size_t>> read_body(std::span<char> buffer) override {

@@ -36,6 +36,7 @@ struct Reply {
   Bytes body;
   std::uint64_t content_length = 0;
   bool read_request_body = false;
+  bool is_cancellable = false;
   TimePoint head_time;
 };
 

@@ -1,6 +1,7 @@
 #include "server/gateway/object/object_lister.h"
 
 #include <algorithm>
+#include <array>
 #include <iterator>
 #include "control/placement/topology.h"
 
@@ -24,6 +25,8 @@ constexpr Duration kCpuCostPerListedKey = 10us;  // Each arrives from nine membe
 constexpr Duration kPageDuration = 250ms;
 constexpr double kMaxTenantListingCount = 32;
 constexpr std::uint64_t kTenantSlotCount = 1024;
+constexpr TenantBudget::Config kSlotConfig{
+    .resource = Resource::kCpu, .capacity = kTenantSlotCount << 32U, .max_tenant_amount = kTenantSlotCount};
 
 // Bounds the admissions that a class's listings hold while they wait for the tenant's slots. The listings that wait for
 // admission count too, so each class has its own bound.
@@ -39,10 +42,8 @@ ObjectLister::ObjectLister(Pipeline& pipeline, const ResourceScheduler& resource
                          .capacity = kMaxPendingListingCount << 32U,
                          .max_tenant_amount = kMaxPendingListingCount},
                         resources.listener),
-      tenant_slots_(
-          pipeline.runtime,
-          {.resource = Resource::kCpu, .capacity = kTenantSlotCount << 32U, .max_tenant_amount = kTenantSlotCount},
-          resources.listener),
+      class_slots_(pipeline.runtime, kSlotConfig, resources.listener),
+      tenant_slots_(pipeline.runtime, kSlotConfig, resources.listener),
       admitted_listings_(pipeline.runtime,
                          {.resource = Resource::kCpu, .capacity = kMaxListingCount, .reservations = &reservations_},
                          resources.listener) {}
@@ -96,11 +97,16 @@ Task<Result<ListPage>> ObjectLister::list_objects(Requester requester, ListRange
   Result<std::unique_ptr<Ticket>> ticket = nullptr;
   if (!context.is_charge_exempt) ticket = co_await pipeline_.admit_request(requester, {price, context.deadline});
   if (!ticket.ok()) co_return ticket.status();
-  Result<TenantBudget::Grant> slots = tenant_slots_.try_acquire_grant(context.tenant, kTenantSlotCount / concurrency);
-  if (!*slots) {
-    if (*ticket) (*ticket)->suspend_request();
-    slots = co_await acquire_grant(tenant_slots_, context.tenant, context, kTenantSlotCount / concurrency);
-    if (!slots.ok()) co_return slots.status();
+  std::vector<TenantBudget::Grant> slots;
+  const std::array budgets{std::pair(&class_slots_, class_account), std::pair(&tenant_slots_, context.tenant)};
+  for (const auto& [budget, account] : budgets) {
+    Result<TenantBudget::Grant> part = budget->try_acquire_grant(account, kTenantSlotCount / concurrency);
+    if (!*part) {
+      if (*ticket) (*ticket)->suspend_request();
+      part = co_await acquire_grant(*budget, account, context, kTenantSlotCount / concurrency);
+      if (!part.ok()) co_return part.status();
+    }
+    slots.push_back(std::move(*part));
   }
   Result<TenantBudget::Grant> grant = co_await acquire_grant(admitted_listings_, context.tenant, context, 1);
   if (!grant.ok()) co_return grant.status();
@@ -110,7 +116,7 @@ Task<Result<ListPage>> ObjectLister::list_objects(Requester requester, ListRange
   if (!page.ok()) co_return page.status();
   // The limit may delay the completion.
   grant = TenantBudget::Grant();
-  slots = TenantBudget::Grant();
+  slots.clear();
   if (Status status =
           co_await complete_ticket(std::move(*ticket), context.deadline, context.reply_hold, /*has_effect=*/false);
       !status.ok())

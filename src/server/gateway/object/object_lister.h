@@ -22,6 +22,7 @@ class ObjectLister {
   TenantBudget pending_listings_;  // Held from before the admission. Only each tenant's own amount is bounded.
 
   // These are held after the admission, so never while a tenant waits for its rate.
+  TenantBudget class_slots_;  // So each class has at most one round of listings in the queue of `tenant_slots_`.
   TenantBudget tenant_slots_;
   TenantBudget admitted_listings_;
 };

@@ -211,8 +211,10 @@ Task<Status> ObjectStore::restore_object(RequestContext context, Bytes key, Vers
   RedundancyCheck check(pipeline_->stripe_restorer, key, lookup->record);
   check.set_committed();
   check.discard_counts();
-  if (Status status = co_await check.add_parts(std::move(part_keys), stripe_timeout); !status.ok()) co_return status;
-  co_return co_await check.restore_redundancy({.io_class = requester->io_class, .deadline = kNever}, stripe_timeout);
+  const TimePoint deadline = std::max(context.deadline, context.max_deadline);
+  if (Status status = co_await check.add_parts(std::move(part_keys), stripe_timeout, deadline); !status.ok())
+    co_return status;
+  co_return co_await check.restore_redundancy({.io_class = requester->io_class, .deadline = deadline}, stripe_timeout);
 }
 
 Task<Result<Record>> ObjectStore::read_record(RequestContext context, Bytes key) {

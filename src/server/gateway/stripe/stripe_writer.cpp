@@ -126,7 +126,7 @@ Task<Status> StripeWriter::prepare_commit(std::vector<Bytes> part_keys, Duration
   Status status =
       co_await complete_ticket(std::move(commit_ticket_), std::min(deadline, pipeline_.runtime.now() + stripe_timeout));
   if (!status.ok()) co_return status;
-  status = co_await get_check().add_parts(std::move(part_keys), stripe_timeout);
+  status = co_await get_check().add_parts(std::move(part_keys), stripe_timeout, deadline);
   if (!status.ok()) co_return status;
   co_return co_await get_check().restore_redundancy(make_io_context(nullptr, deadline), stripe_timeout);
 }

@@ -39,6 +39,17 @@ Task<Status> remove_cancelled_deletion(TenantStore& store, std::string bucket) {
   co_return absl::IsAlreadyExists(status) ? absl::OkStatus() : status;
 }
 
+Task<Status> wait_for_lease_expiry(const TenantStore& store, std::string_view subject) {
+  // The excess allows for clocks that run at different rates.
+  const TimePoint expiry = store.get_runtime().now() + (kBucketLeaseDuration * 11 / 10);
+  if (expiry > store.make_deadline()) {
+    co_return absl::DeadlineExceededError(
+        fmt::format("gateways may use the earlier {} until after the request's deadline", subject));
+  }
+  co_await sleep_until(store.get_runtime(), expiry);
+  co_return absl::OkStatus();
+}
+
 Task<Status> BucketCache::check_bucket(TenantStore& store, const std::string& bucket) {
   co_return (co_await find_bucket(store, bucket)).status();
 }
@@ -53,7 +64,7 @@ Task<Result<Duration>> BucketCache::retain_bucket_after_deletion(TenantStore& st
   const Result<BucketIdentity> identity = co_await find_bucket(store, bucket);
   if (!identity.ok()) co_return identity.status();
   if (!identity->is_marked) co_return identity->creation_time;
-  co_await sleep_for(store.get_runtime(), kDeletionDuration);
+  co_await store.delay_request(kDeletionDuration);
   co_return co_await retain_bucket(store, bucket);
 }
 

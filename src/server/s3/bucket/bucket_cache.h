@@ -24,6 +24,10 @@ bool is_missing_bucket_error(const Status& status);
 // a mark, so that it is no evidence of a deletion if the bucket's record is lost later.
 Task<Status> remove_cancelled_deletion(TenantStore& store, std::string bucket);
 
+// Waits until no gateway has a lease from before this call, or fails at once if that outlasts the request's deadline.
+// `subject` names what the leases cover.
+Task<Status> wait_for_lease_expiry(const TenantStore& store, std::string_view subject);
+
 struct BucketIdentity {
   Duration creation_time{};   // Tells the bucket from others that have had its name.
   Epoch first_own_epoch = 0;  // A write from this epoch or a later one was not meant for one of those.

@@ -161,8 +161,8 @@ Task<Status> try_delete_bucket(Operation& operation, std::optional<Duration>& cr
   if (Status status = co_await check_bucket_empty(operation); !status.ok()) co_return status;
   const Result<Version> mark = co_await mark_bucket(operation.store, key, *bucket);
   if (!mark.ok()) co_return mark.status();
-  // The excess allows for clocks that run at different rates.
-  co_await sleep_for(operation.store.get_runtime(), kBucketLeaseDuration * 11 / 10);
+  if (Status status = co_await wait_for_lease_expiry(operation.store, "state of the bucket"); !status.ok())
+    co_return status;
   if (Status status = co_await check_bucket_empty(operation); !status.ok()) co_return status;
   if (Status status = co_await record_deletion(operation, *bucket, *mark); !status.ok()) co_return status;
   const Status status = co_await operation.store.delete_object(key, *mark);

@@ -71,13 +71,7 @@ Task<Status> write_configuration(Operation& operation, ConfigurationType type, B
     co_return status;
   }
   if (!type.is_cached) co_return absl::OkStatus();
-  // The excess allows for clocks that run at different rates.
-  const TimePoint cache_expiry = store.get_runtime().now() + (kBucketLeaseDuration * 11 / 10);
-  if (cache_expiry > store.make_deadline())
-    co_return absl::DeadlineExceededError(
-        fmt::format("gateways may use the earlier {} until after the request's deadline", type.name));
-  co_await sleep_until(store.get_runtime(), cache_expiry);
-  co_return absl::OkStatus();
+  co_return co_await wait_for_lease_expiry(store, type.name);
 }
 
 // `parse_body` takes the request's body, and returns a `Result` of the value to store.

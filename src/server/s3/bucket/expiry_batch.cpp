@@ -47,7 +47,7 @@ Task<Status> ExpiryBatch::expire_entries(std::span<const KeyedRecord>& entries, 
 
 Task<Status> ExpiryBatch::close_key() {
   version_.reset();
-  ConflictBackoff backoff(store_.get_runtime());
+  ConflictBackoff backoff(store_);
   while (true) {
     const Result<Version> version = co_await finish_stored_entries();
     if (version.value_or(Version{}) == Version{}) co_return version.status();

@@ -281,7 +281,7 @@ Task<Result<ObjectMetadata>> complete_upload(Operation& operation, std::vector<R
   const Bytes md5 = combine_etags(operation.digests, parts);
   AssembledObject object;
   UploadCloser closer(operation.store, operation.buckets, &operation.collector.get_upload_collector());
-  ConflictBackoff backoff(operation.store.get_runtime());
+  ConflictBackoff backoff(operation.store);
   Result<ObjectMetadata> result;
   while (true) {
     Result<Upload> upload = co_await read_upload(operation, /*reads_state=*/true);

@@ -22,7 +22,7 @@ constexpr Duration kPauseCheckInterval = 100ms;
 // version, which fails the write of a gateway that has listed the keys earlier.
 Task<Status> record_progress(TenantStore& store, const UploadGarbage& garbage, std::int64_t batch_bytes,
                              bool is_finished) {
-  ConflictBackoff backoff(store.get_runtime());
+  ConflictBackoff backoff(store);
   while (true) {
     Result<StoredCollection> entry = co_await load_collection(store, garbage.upload_id);
     if (!entry.ok() || !entry->exists()) co_return entry.status();

@@ -39,7 +39,7 @@ bool ManifestVerifier::needs_verification(const Bytes& key, const Record& record
 Task<Result<bool>> ManifestVerifier::verify_manifest(TenantStore& store, Bytes key, Record record) {
   const Result<ObjectMetadata> object = decode_stored<ObjectMetadata>(record.metadata);
   if (!object.ok()) co_return object.status();
-  ConflictBackoff backoff(store.get_runtime());
+  ConflictBackoff backoff(store);
   while (true) {
     const Result<bool> is_valid = co_await try_verify_manifest(store, buckets_, key, record.version, *object);
     if (is_valid.value_or(false)) {

@@ -38,7 +38,7 @@ Task<Status> order_parts_with_completions(Operation& operation, TenantStore& sto
   if (parts.empty() || (!is_marked && !had_pointers && !has_completion_or_watched_parts(*record)))
     co_return absl::OkStatus();
 
-  ConflictBackoff backoff(store.get_runtime());
+  ConflictBackoff backoff(store);
   while (true) {
     Result<std::optional<Upload>> loaded = co_await load_upload(store, upload.name, upload.id, /*reads_state=*/true);
     if (!loaded.ok()) co_return loaded.status();

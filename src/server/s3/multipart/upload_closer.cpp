@@ -246,7 +246,7 @@ Task<Status> UploadCloser::finish_completion(Upload upload) {
 Task<Result<bool>> UploadCloser::abort_upload(ObjectName name, UniqueId id, bool needs_credit,
                                               AbortPrecondition precondition) {
   abort_precondition_ = std::move(precondition);
-  ConflictBackoff backoff(store_.get_runtime());
+  ConflictBackoff backoff(store_);
   while (true) {
     Result<std::optional<Upload>> loaded = co_await load_upload(store_, name, id, /*reads_state=*/true);
     if (!loaded.ok()) co_return loaded.status();

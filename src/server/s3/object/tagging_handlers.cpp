@@ -24,7 +24,7 @@ Task<Status> try_replace_tags(Operation& operation, const TagSet& tags) {
 }
 
 Task<Status> replace_tags(Operation& operation, TagSet tags) {
-  ConflictBackoff backoff(operation.store.get_runtime());
+  ConflictBackoff backoff(operation.store);
   while (true) {
     Status status = co_await try_replace_tags(operation, tags);
     if (!absl::IsAlreadyExists(status) && !absl::IsAborted(status)) co_return status;

@@ -84,7 +84,7 @@ Task<Status> prepare_delete(Operation& operation, const ObjectName& name, const 
 // condition on the ETag. Otherwise it gets a tombstone, which ends an earlier creation that is still pending.
 Task<Status> delete_matching_key(Operation& operation, ObjectName name, DeleteConditions conditions,
                                  Duration bucket_creation_time) {
-  ConflictBackoff backoff(operation.store.get_runtime());
+  ConflictBackoff backoff(operation.store);
   while (true) {
     const Result<Record> record = co_await operation.store.head_object(make_object_key(name));
     if (!record.ok() && !absl::IsNotFound(record.status())) co_return record.status();
@@ -230,7 +230,7 @@ Task<Result<Response>> copy_object(Operation& operation) {
   if (directive == "REPLACE") new_fields = std::move(*fields);
 
   // The write that wins a conflict may have started long before this request, so the copy has to follow it.
-  ConflictBackoff backoff(operation.store.get_runtime());
+  ConflictBackoff backoff(operation.store);
   ObjectWrite write(operation);
   Result<ObjectMetadata> metadata = co_await try_copy(operation, write, is_self_copy, new_fields, checksum->algorithm);
   while (absl::IsAlreadyExists(metadata.status())) {

@@ -57,6 +57,13 @@ TEST_F(BrowserTest, CorsRulesDecidePreflightsAndResponses) {
   EXPECT_EQ(get_outcome({"PUT", "/bucket?cors=", oversized}), "InvalidRequest");
 }
 
+TEST_F(BrowserTest, AnUnsignedRequestEndsWithItsConnection) {
+  make_bucket_public();
+  const Reply reply = run_call(make_unsigned_call("GET", "/first:bucket"));
+  EXPECT_EQ(reply.get_outcome(), "200");
+  EXPECT_TRUE(reply.is_cancellable);
+}
+
 TEST_F(BrowserTest, UnsignedRequestsCauseABoundedNumberOfLookups) {
   make_bucket_public();
   for (int index = 0; index < 100; ++index)
