@@ -49,8 +49,9 @@ class SequencerClient {
   // shed and fits again. A reserved one counts from the release, so that later rounds of I/O do not each wait for it.
   Feedback make_feedback(Operation& operation, TimePoint now);
 
-  // `kUnused` is a failure before any I/O. `kCancelled` is one in the queue, because the client has gone.
-  enum class Outcome : std::uint8_t { kCompleted, kFailed, kUnused, kCancelled };
+  // `kUnused` is a failure before any I/O. `kCancelled` is one in the queue, because the client has gone, and
+  // `kAbandoned` one for that reason after I/O has started.
+  enum class Outcome : std::uint8_t { kCompleted, kFailed, kUnused, kCancelled, kAbandoned };
   void finish_operation(Operation& operation, Outcome outcome, TimePoint now);
 
   // For an operation that has finished as completed, but whose reply then fails. Returns whether it was refunded.
@@ -67,12 +68,11 @@ class SequencerClient {
   void set_silent(TimePoint now);
 
   // The tenants that have had operations lately, or no value while a sequencer hears this client and all others.
-  [[nodiscard]] std::optional<std::vector<TenantId>> list_active_tenants(TimePoint now) const;
+  [[nodiscard]] std::optional<std::vector<TenantDemand>> list_demands(TimePoint now) const;
 
-  // `client_counts[i]` clients, this one included, have listed `tenants[i]`, which is a recent result of
-  // `list_active_tenants`. Call only if every live client has a current list. They then share each tenant equally.
-  void accept_client_counts(std::span<const TenantId> tenants, std::span<const std::uint32_t> client_counts,
-                            TimePoint now);
+  // Takes a recent result of `list_demands`, with its sums. Call only if every live client has a current list. They
+  // then share each tenant in proportion to their demands, and equally what those leave of the reservation.
+  void accept_demands(std::span<const TenantDemand> demands, TimePoint now);
 
   // When the sequencer should get a report for the sake of waiting operations, or `kNever`.
   [[nodiscard]] TimePoint get_report_time() const;
@@ -146,10 +146,12 @@ class SequencerClient {
     std::optional<float> granted_share;        // From a sequencer.
     std::optional<float> active_share;         // As `FlowReport::active_share`.
     TimePoint active_time = TimePoint::min();  // Of the latest arrival or release.
-    bool is_opened = false;                    // In `opened_`.
-    bool is_policy_known = false;              // To the sequencer.
-    bool is_changed = false;                   // In `changed_`.
-    std::uint64_t sent_sequence = 0;           // Of the first report with its latest change, or 0.
+    double recent_price = 0;                   // Of the arrivals until `arrival_time`. It decays with their age.
+    TimePoint arrival_time;
+    bool is_opened = false;           // In `opened_`.
+    bool is_policy_known = false;     // To the sequencer.
+    bool is_changed = false;          // In `changed_`.
+    std::uint64_t sent_sequence = 0;  // Of the first report with its latest change, or 0.
 
     OperationQueue& get_queue(ClassIndex index) { return classes ? classes->flows[index].queue : queue; }
   };
@@ -157,6 +159,7 @@ class SequencerClient {
   void update_flow(Flow& flow, TimePoint now);
   [[nodiscard]] double get_granted_share(const Flow& flow) const;
   [[nodiscard]] static bool is_active(const Flow& flow, TimePoint now);
+  [[nodiscard]] static double get_recent_price(const Flow& flow, TimePoint now);
   [[nodiscard]] bool needs_client_counts(TimePoint now) const;
   void set_active_share(Flow& flow, std::optional<float> share, TimePoint now);
   void clear_active_shares(TimePoint now);

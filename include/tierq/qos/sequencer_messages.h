@@ -155,4 +155,16 @@ struct SequencerReply {
   bool lacks_clients = false;  // The sequencer grants only the shares of the clients that it hears.
 };
 
+// A client's demand for a tenant is the part of the reservation that it could use, in units of 1 / `kFullDemand`.
+inline constexpr std::uint16_t kFullDemand = 0xffff;
+
+struct TenantDemand {
+  TenantId tenant = 0;
+  std::uint16_t demand = kFullDemand;
+
+  // Sums over the clients that list the tenant, this one included.
+  std::uint32_t client_count = 0;
+  std::uint32_t total_demand = 0;
+};
+
 }  // namespace tierq::qos

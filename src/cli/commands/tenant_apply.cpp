@@ -111,7 +111,8 @@ Task<Status> apply_tenant_file(AdminClient& admin, bool json, std::string file, 
     append_class_changes(tenant.name, exists ? previous->second.policy.classes : std::vector<TrafficClass>(),
                          tenant.policy.classes, batch);
     batch.back().terms = tenant.terms;  // The last change of a tenant stands for all in the output.
-    if (exists && previous->second.policy == tenant.policy && previous->second.terms == tenant.terms) continue;
+    if (exists && previous->second.policy.is_equivalent(tenant.policy) && previous->second.terms == tenant.terms)
+      continue;
     reservation_increase += tenant.policy.reservation - (exists ? previous->second.policy.reservation : 0);
     changed_indexes.push_back(batch.size() - 1);
   }

@@ -20,6 +20,7 @@ void print_classes(const TenantPolicy& policy, bool json) {
   Json list = Json::array();
   std::vector<Row> rows = {{"CLASS", "RESERVATION", "WEIGHT", "LIMIT"}};
   for (const TrafficClass& definition : policy.list_classes()) {
+    if (definition.is_vacant()) continue;
     list.push_back(monitoring::describe_rates(definition.name, policy.resolve_class(definition)));
     std::ranges::transform(list.back(), std::back_inserter(rows.emplace_back()), format_cell);
   }

@@ -30,6 +30,7 @@ std::vector<ClassOverview> list_class_overviews(const TenantPolicy& policy, cons
     rest.rates.add_scaled(classes[index].rates, -1);
     rest.totals.add_scaled(classes[index].totals, -1);
   }
+  std::erase_if(classes, [](const ClassOverview& entry) { return entry.name.empty(); });
   return classes;
 }
 

@@ -35,6 +35,9 @@ struct TrafficClass {
   double weight = 1;
   std::optional<ClassRate> limit;
 
+  // Whether this entry of `TenantPolicy::list_classes` stands for a removed class.
+  [[nodiscard]] bool is_vacant() const { return name.empty(); }
+
   friend bool operator==(const TrafficClass&, const TrafficClass&) = default;
 };
 
@@ -47,13 +50,25 @@ struct TenantPolicy {
   Duration burst = 1s;  // The burst allowance is limit * burst, but see `get_burst_units` for its minimum.
 
   wire::Format4Marker format4_marker;
-  std::vector<TrafficClass> classes;  // The definitions.
+  std::vector<TrafficClass> classes;  // The definitions. Except for the default class, they are in the order of index.
+
+  // Bit `i` is set if the class with index `i` was removed. The later ones keep theirs, which running requests hold.
+  std::uint8_t vacant_class_mask = 0;
 
   // An empty `name` means the default class. Yields no value for any other class without a definition.
   [[nodiscard]] std::optional<ClassIndex> find_class_index(std::string_view name) const;
 
-  // Returns the classes by their `ClassIndex`, so the default class comes first.
+  // Returns the classes by their `ClassIndex`, so the default class comes first. Some may be vacant.
   [[nodiscard]] std::vector<TrafficClass> list_classes() const;
+
+  // Returns the definition of `name`, which it adds if there is none. No other class changes its index.
+  TrafficClass& find_or_add_class(const std::string& name);
+
+  // Returns whether `name` was defined. No other class changes its index.
+  bool remove_class(std::string_view name);
+
+  // Whether the policies differ at most in the indexes of their classes.
+  [[nodiscard]] bool is_equivalent(const TenantPolicy& other) const;
 
   // The rates of `traffic_class` in I/O units per second, with this policy's tier and burst.
   [[nodiscard]] TenantPolicy resolve_class(const TrafficClass& traffic_class) const;

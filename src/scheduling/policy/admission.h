@@ -13,6 +13,8 @@
 
 namespace tierq {
 
+class Cancellation;
+
 // Permission for the disk work of one stripe. Destroying it ends the request, whether or not it succeeded.
 class Ticket {
  public:
@@ -99,6 +101,8 @@ struct AdmissionRequest {
   bool has_more_stripes = false;
   TimePoint request_time = kNever;
   TimePoint client_deadline = kNever;
+
+  const Cancellation* cancellation = nullptr;  // Of the client. If not null, it outlives the ticket.
 };
 
 // Decides at one gateway when a tenant's request may go to the disks. It outlives its tickets.

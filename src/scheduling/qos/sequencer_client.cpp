@@ -84,21 +84,32 @@ bool SequencerClient::needs_client_counts(TimePoint now) const {
   return lacks_clients_ || (is_silent_ && now - silence_time_ >= get_latency_allowance(unit_cost_));
 }
 
-std::optional<std::vector<TenantId>> SequencerClient::list_active_tenants(TimePoint now) const {
-  if (!needs_client_counts(now)) return std::nullopt;
-  std::vector<TenantId> tenants;
-  for (const Flow* flow : opened_) {
-    if (is_active(*flow, now)) tenants.push_back(flow->tenant);
-  }
-  return tenants;
+// At a steady rate, that is the price of the arrivals in `kActivityDuration`.
+double SequencerClient::get_recent_price(const Flow& flow, TimePoint now) {
+  return flow.recent_price * std::max(0.0, 1 - (to_double(now - flow.arrival_time) / to_double(kActivityDuration)));
 }
 
-void SequencerClient::accept_client_counts(std::span<const TenantId> tenants,
-                                           std::span<const std::uint32_t> client_counts, TimePoint now) {
-  if (!needs_client_counts(now) || tenants.size() != client_counts.size()) return;
+std::optional<std::vector<TenantDemand>> SequencerClient::list_demands(TimePoint now) const {
+  if (!needs_client_counts(now)) return std::nullopt;
+  std::vector<TenantDemand> demands;
+  for (const Flow* flow : opened_) {
+    if (!is_active(*flow, now)) continue;
+    const double price = get_recent_price(*flow, now) + to_double(flow->status.queued_price);
+    const double reserved_price = to_disk_count(flow->rates.reservation) * to_double(kActivityDuration);
+    const double fraction = price < reserved_price ? price / reserved_price : 1;
+    demands.push_back({flow->tenant, static_cast<std::uint16_t>(std::max(fraction * kFullDemand, 1.0))});
+  }
+  return demands;
+}
+
+void SequencerClient::accept_demands(std::span<const TenantDemand> demands, TimePoint now) {
+  if (!needs_client_counts(now)) return;
   active_share_expiry_ = now + kActiveShareLifetime;
-  for (std::size_t index = 0; index < tenants.size(); ++index)
-    set_active_share(flows_.at(tenants[index]), 1 / static_cast<float>(std::max(client_counts[index], 1U)), now);
+  for (const auto& [tenant, demand, client_count, total_demand] : demands) {
+    const auto total = static_cast<float>(std::max<std::uint32_t>(total_demand, demand));
+    const float rest = std::max(0.0F, kFullDemand - total) / static_cast<float>(std::max(client_count, 1U));
+    set_active_share(flows_.at(tenant), (static_cast<float>(demand) + rest) / std::max<float>(total, kFullDemand), now);
+  }
   for (Flow* flow : opened_) {
     if (!is_active(*flow, now)) set_active_share(*flow, 0, now);
   }
@@ -147,7 +158,8 @@ bool SequencerClient::has_room() const {
 void SequencerClient::enqueue(Operation& operation, TimePoint now) {
   Flow& flow = flows_.at(operation.tenant);
   update_flow(flow, now);
-  flow.active_time = now;
+  flow.recent_price = get_recent_price(flow, now) + to_double(operation.price);
+  flow.active_time = flow.arrival_time = now;
   if (flow.active_share == 0.0F) flow.active_share.reset();
   operation.flow_in_flight = &flow.in_flight;
   operation.request_time = std::min(operation.request_time, now);
@@ -393,6 +405,10 @@ void SequencerClient::finish_operation(Operation& operation, Outcome outcome, Ti
   }
   if (outcome == Outcome::kUnused && now - operation.time < get_latency_allowance(unit_cost_)) {
     correct_price(operation, Cost{}, now);
+  } else if (outcome == Outcome::kAbandoned) {
+    // Its I/O stays queued at the disks, so a refund would come from the other tenants' reservations.
+    update_flow(flow, now);
+    record_change(flow);
   } else if (outcome == Outcome::kCompleted || !try_refund(operation, now)) {
     flow.refund_credit = std::min(flow.refund_credit + (operation.price / 4), kMaxDeadlineIoCount * flow.largest_price);
     update_flow(flow, now);

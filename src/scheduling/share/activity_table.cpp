@@ -11,18 +11,24 @@ static_assert(kListLifetime < kHoldDuration);
 
 }  // namespace
 
-std::optional<std::vector<std::uint32_t>> ActivityTable::exchange_list(GatewayId gateway,
-                                                                       const std::vector<TenantId>& tenants,
-                                                                       std::uint32_t gateway_count, TimePoint now) {
+void ActivityTable::exchange_list(const WriteClaims& request, WriteClaims::Reply& reply, TimePoint now) {
+  if (!request.active_tenants) return;
   expire_lists(now);
-  List& list = lists_[gateway];
+  List& list = lists_[request.header.gateway];
   subtract_list(list);
-  list = {.expiry = now + kListLifetime, .tenants = tenants};
-  std::vector<std::uint32_t> counts;
-  counts.reserve(tenants.size());
-  for (const TenantId tenant : tenants) counts.push_back(++gateway_counts_[tenant]);
-  if (lists_.size() < gateway_count) return std::nullopt;
-  return counts;
+  list = {.expiry = now + kListLifetime};
+  if (lists_.size() >= reply.gateway_count) reply.active_gateway_counts.emplace();
+  for (const TenantId tenant : *request.active_tenants) {
+    const std::size_t index = list.demands.size();
+    const std::uint16_t demand =
+        index < request.active_demands.size() ? request.active_demands[index] : qos::kFullDemand;
+    list.demands.emplace_back(tenant, demand);
+    Sums& sums = sums_[tenant];
+    sums = {sums.gateway_count + 1, sums.demand + demand};
+    if (!reply.active_gateway_counts) continue;
+    reply.active_gateway_counts->push_back(sums.gateway_count);
+    reply.active_demand_totals.push_back(sums.demand);
+  }
 }
 
 void ActivityTable::expire_lists(TimePoint now) {
@@ -37,8 +43,10 @@ void ActivityTable::expire_lists(TimePoint now) {
 }
 
 void ActivityTable::subtract_list(const List& list) {
-  for (const TenantId tenant : list.tenants) {
-    if (--gateway_counts_[tenant] == 0) gateway_counts_.erase(tenant);
+  for (const auto& [tenant, demand] : list.demands) {
+    Sums& sums = sums_[tenant];
+    sums = {sums.gateway_count - 1, sums.demand - demand};
+    if (sums.gateway_count == 0) sums_.erase(tenant);
   }
 }
 

@@ -8,6 +8,7 @@
 #include "base/random.h"
 #include "control/placement/cluster_map.h"
 #include "net/rpc/message_type.h"
+#include "scheduling/share/limit_accounts.h"
 #include "tierq/qos/limit_bucket.h"
 #include "tierq/qos/sequencer_messages.h"
 
@@ -79,7 +80,9 @@ inline Duration get_max_lease(const ClusterMap& map) {
 }
 
 // The index of the group that has a tenant's sequencer and its claims.
-inline std::size_t get_shard_index(TenantId tenant, std::size_t group_count) { return mix_bits(tenant) % group_count; }
+inline std::size_t get_shard_index(TenantId account, std::size_t group_count) {
+  return mix_bits(get_limit_account_tenant(account)) % group_count;
+}
 
 // Answered by the node's sequencer for `group`. Without a report it only shows that the node answers.
 struct ReportFlows {
@@ -158,6 +161,9 @@ struct WriteClaims {
     std::optional<Duration> history_duration;  // As `RateLimitArbiter::get_history_duration`.
     bool lacks_lease = false;                  // Of the membership. See `get_read_reply_count`.
     std::vector<TenantId> contended_tenants;   // With `list_contended`: the sender's that have another claim too.
+
+    // With `active_gateway_counts`: the sum of those gateways' demands.
+    std::vector<std::uint32_t> active_demand_totals;
   };
 
   ClaimHeader header;
@@ -166,7 +172,7 @@ struct WriteClaims {
   bool list_peers = false;
   std::uint64_t policy_version = 0;  // Of the sender's tenant table.
 
-  // As `qos::SequencerClient::list_active_tenants`. No value leaves the sender's previous list until it expires.
+  // Those of `qos::SequencerClient::list_demands`. No value leaves the sender's previous list until it expires.
   std::optional<std::vector<TenantId>> active_tenants;
 
   bool list_raises = false;
@@ -177,6 +183,9 @@ struct WriteClaims {
 
   bool list_contended = false;
   Duration lease{};  // Only a broker may ask for more than `kLeaseDuration`.
+
+  // For each of `active_tenants`. A missing one is `qos::kFullDemand`.
+  std::vector<std::uint16_t> active_demands;
 };
 
 // A lease that stays valid across its renewals if they take `round_trip_time`.

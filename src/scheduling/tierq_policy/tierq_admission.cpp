@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
+#include <array>
 #include <numeric>
 #include <utility>
 
@@ -10,6 +11,7 @@
 #include "control/placement/price.h"
 #include "runtime/signal.h"
 #include "scheduling/policy/conversions.h"
+#include "scheduling/resources/cancellation.h"
 
 namespace tierq {
 namespace {
@@ -59,7 +61,8 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
     using enum qos::SequencerClient::Outcome;
 
     const auto unused = state == State::kQueued && !is_refused ? kCancelled : kUnused;
-    const auto failure = has_io_ ? kFailed : unused;
+    const auto used = cancellation != nullptr && cancellation->is_requested() ? kAbandoned : kFailed;
+    const auto failure = has_io_ ? used : unused;
     link_.get_client().finish_operation(*this, is_completed_ ? kCompleted : failure, now());
     admission_.dequeue_operations(link_);
   }
@@ -151,22 +154,51 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
 
   Task<Status> confirm_completion(TimePoint deadline) override {
     const qos::SequencerClient::FlowStatus& flow = link_.get_client().get_flow_status(tenant);
-    pending_request.set_expected_price({});
-    is_completed_ = admission_.limit_shares_.try_charge_limit_share(tenant, price, flow.is_under_limit ? flow.share : 0,
-                                                                    overtakes());
-    if (!is_completed_) {
-      link_.get_client().finish_operation(*this, qos::SequencerClient::Outcome::kCompleted, now());
-      admission_.dequeue_operations(link_);
-      const TimePoint start_time = now();
-      is_completed_ = co_await admission_.limit_shares_.wait_for_limit_share(tenant, price, deadline, overtakes());
-      record_wait(WaitCause::kLimit, start_time);
+    share::RateLimitClient& shares = admission_.limit_shares_;
+    if (const std::optional<TenantId> account = admission_.find_class_limit_account(tenant, traffic_class)) {
+      const bool is_at_limit = link_.get_client().get_class_statuses(tenant)[traffic_class].is_at_limit;
+      pending_class_request.set_expected_price({});
+      if (!shares.try_charge_limit_share(*account, price, is_at_limit ? 0 : flow.share) &&
+          !co_await wait_for_limit_share(*account, deadline)) {
+        co_return make_throttled_status(tenant, "the limit of its traffic class left no room for the reply", {});
+      }
+      class_charge_ = shares.defer_reply(*account);
     }
-    if (is_completed_) co_return absl::OkStatus();
-    link_.get_client().try_refund(*this, now());
-    co_return make_throttled_status(tenant, "its limit left no room for the reply", {});
+    pending_request.set_expected_price({});
+    is_completed_ = shares.try_charge_limit_share(tenant, price, flow.is_under_limit ? flow.share : 0, overtakes());
+    if (!is_completed_) is_completed_ = co_await wait_for_limit_share(tenant, deadline);
+    co_return is_completed_ ? absl::OkStatus()
+                            : make_throttled_status(tenant, "its limit left no room for the reply", {});
   }
 
-  std::shared_ptr<void> defer_reply() override { return admission_.limit_shares_.defer_reply(tenant); }
+  std::shared_ptr<void> defer_reply() override {
+    std::shared_ptr<void> charge = admission_.limit_shares_.defer_reply(tenant);
+    if (class_charge_.use_count() == 0) return charge;
+    return std::make_shared<std::array<std::shared_ptr<void>, 2>>(std::array{charge, std::move(class_charge_)});
+  }
+
+  // `account` is the tenant's or its class's. The operation leaves the window meanwhile.
+  Task<bool> wait_for_limit_share(TenantId account, TimePoint deadline) {
+    link_.get_client().finish_operation(*this, qos::SequencerClient::Outcome::kCompleted, now());
+    admission_.dequeue_operations(link_);
+    const TimePoint start_time = now();
+    const bool is_charged = co_await admission_.limit_shares_.wait_for_limit_share(account, price, deadline,
+                                                                                   account == tenant && overtakes());
+    record_wait(account == tenant ? WaitCause::kLimit : WaitCause::kClassLimit, start_time);
+    if (!is_charged) link_.get_client().try_refund(*this, now());
+    co_return is_charged;
+  }
+
+  // Waits while the replies of `account` use up its limit share. Yields false if the request is to be refused.
+  Task<bool> wait_for_admission(TenantId account, TimePoint refusal_time) const {
+    // Released requests that wait here would all start at once.
+    const TimePoint start_time = now();
+    const Duration max_wait = 2 * qos::get_latency_allowance(admission_.profile_.io_time);
+    const bool is_admitted = co_await admission_.limit_shares_.wait_for_admission(
+        account, request_deadline, is_continuation ? refusal_time : std::min(refusal_time, start_time + max_wait));
+    record_wait(account == tenant ? WaitCause::kLimit : WaitCause::kClassLimit, start_time);
+    co_return is_admitted;
+  }
 
   // Sets `is_refused` if the ticket is still queued at `refusal_time`.
   Task<> wait_for_release(TimePoint refusal_time) {
@@ -197,7 +229,9 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
   TimePoint request_deadline;  // `expiry` is earlier by the time for a commit.
   bool is_refused = false;
   Signal signal;
+  const Cancellation* cancellation = nullptr;
   share::RateLimitClient::PendingRequest pending_request;
+  share::RateLimitClient::PendingRequest pending_class_request;
 
  private:
   [[nodiscard]] TimePoint now() const { return admission_.runtime_.now(); }
@@ -206,6 +240,7 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
   SequencerLink& link_;
   TimePoint arrival_time_ = now();
   bool has_slow_link_ = admission_.get_reply_delay() > Duration::zero();
+  std::shared_ptr<void> class_charge_;  // It counts in every interval until the tenant's limit allows the reply too.
   bool has_io_ = false;
   bool is_completed_ = false;
 };
@@ -224,12 +259,11 @@ TierqAdmission::TierqAdmission(MapClient& maps, Runtime& runtime)
                         SequencerLink::Hooks{[this, index] { return prepare_report(index); },
                                              [this, index] { dequeue_operations(links_[index]); }});
     SequencerLink& link = links_.back();
-    limit_shares_.set_activity_hooks(
-        index, {[this, &link] { return link.get_client().list_active_tenants(runtime_.now()); },
-                [this, &link](std::span<const TenantId> tenants, std::span<const std::uint32_t> counts) {
-                  link.get_client().accept_client_counts(tenants, counts, runtime_.now());
-                  dequeue_operations(link);
-                }});
+    limit_shares_.set_activity_hooks(index, {[this, &link] { return link.get_client().list_demands(runtime_.now()); },
+                                             [this, &link](std::span<const qos::TenantDemand> demands) {
+                                               link.get_client().accept_demands(demands, runtime_.now());
+                                               dequeue_operations(link);
+                                             }});
   }
   prepare_report(0);
 }
@@ -256,7 +290,7 @@ std::vector<qos::ClassRates> TierqAdmission::set_classes(TenantEntry& entry, con
   double total_weight = 0;
   double spare_units = policy.limit.value_or(0);
   for (const TrafficClass& traffic_class : classes) {
-    total_weight += traffic_class.weight;
+    total_weight += traffic_class.is_vacant() ? 0 : traffic_class.weight;
     spare_units = std::max(0.0, spare_units - policy.resolve_class(traffic_class).reservation);
   }
   std::vector<qos::ClassRates> result;
@@ -273,6 +307,15 @@ std::vector<qos::ClassRates> TierqAdmission::set_classes(TenantEntry& entry, con
     result.push_back({rates.reservation, rates.weight, rates.limit, rates.burst});
   }
   return result;
+}
+
+std::optional<TenantId> TierqAdmission::find_class_limit_account(TenantId tenant, ClassIndex traffic_class) const {
+  const auto entry = tenants_.find(tenant);
+  if (entry == tenants_.end() || traffic_class >= entry->second.classes.size() ||
+      entry->second.classes[traffic_class].limit == qos::Rate{}) {
+    return std::nullopt;
+  }
+  return share::get_class_limit_account(tenant, traffic_class);
 }
 
 void TierqAdmission::set_tenant(TenantId tenant, const TenantPolicy& policy) {
@@ -325,7 +368,7 @@ bool TierqAdmission::expects_priority(TenantId tenant) const {
 bool TierqAdmission::can_correct_price(TenantId tenant, ClassIndex traffic_class) const {
   const auto entry = tenants_.find(tenant);
   if (entry == tenants_.end()) return true;
-  // One class's estimates must not use up the limit of the others, and no claim bounds a class.
+  // One class's estimates must not use up the limit of the others.
   if (const std::vector<ClassEntry>& classes = entry->second.classes;
       traffic_class < classes.size() && classes[traffic_class].max_rate > qos::Rate{}) {
     return false;
@@ -475,6 +518,7 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
   ticket->client_deadline = request.client_deadline;
   ticket->traffic_class = request.traffic_class;
   ticket->request_wait = request.wait;
+  ticket->cancellation = request.cancellation;
   ticket->request_deadline = request.deadline;
   SequencerLink& link = get_link(tenant);
   const auto update_stopwatch = [&](bool lacks_limit_share) {
@@ -497,16 +541,12 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
   }
 
   bool is_admitted = ticket->state != qos::Operation::State::kQueued;
+  const std::optional<TenantId> class_account = find_class_limit_account(tenant, ticket->traffic_class);
+  if (is_admitted && class_account && limit_shares_.is_exhausted(*class_account, request.deadline))
+    is_admitted = co_await ticket->wait_for_admission(*class_account, refusal_time);
   if (is_admitted && limit_shares_.is_exhausted(tenant, request.deadline) && !ticket->overtakes()) {
     update_stopwatch(/*lacks_limit_share=*/true);
-    // Released requests that wait here would all start at once.
-    const TimePoint end_time =
-        request.is_continuation
-            ? refusal_time
-            : std::min(refusal_time, runtime_.now() + (2 * qos::get_latency_allowance(profile_.io_time)));
-    const TimePoint start_time = runtime_.now();
-    is_admitted = co_await limit_shares_.wait_for_admission(tenant, request.deadline, end_time);
-    ticket->record_wait(WaitCause::kLimit, start_time);
+    is_admitted = co_await ticket->wait_for_admission(tenant, refusal_time);
   }
   if (is_admitted && ticket->state == qos::Operation::State::kActive && has_excess_in_flight(ticket->price)) {
     window_.defer_operation(*ticket);
@@ -523,6 +563,8 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
     ticket->record_wait(WaitCause::kCapacity, start_time);
   }
   if (is_admitted) limit_shares_.add_pending_request(tenant, ticket->price, ticket->pending_request);
+  if (is_admitted && class_account)
+    limit_shares_.add_pending_request(*class_account, ticket->price, ticket->pending_class_request);
   update_stopwatch(/*lacks_limit_share=*/false);
 
   if (!tenants_.contains(tenant)) co_return make_unknown_tenant_status(tenant);

@@ -63,6 +63,7 @@ class TierqAdmission final : public Admission {
   [[nodiscard]] qos::TenantRates convert_rates(const TenantPolicy& policy) const;
   std::vector<qos::ClassRates> set_classes(TenantEntry& entry, const TenantPolicy& policy) const;
   [[nodiscard]] double get_charged_count(TenantId tenant, const TenantEntry& entry, ClassIndex traffic_class) const;
+  [[nodiscard]] std::optional<TenantId> find_class_limit_account(TenantId tenant, ClassIndex traffic_class) const;
   void add_rates(const qos::TenantRates& rates, double sign);
   [[nodiscard]] std::size_t get_held_bound() const;
   [[nodiscard]] bool has_excess_in_flight(Cost price) const;

@@ -19,17 +19,20 @@ void set_class_accounts(CpuScheduler& cpu, TenantId id, const TenantPolicy& poli
   const std::vector<TrafficClass> classes = policy.list_classes();
   double unassigned_rate = policy.reservation;
   double total_weight = 0;
+  double class_count = 0;
   for (const TrafficClass& traffic_class : classes) {
+    if (traffic_class.is_vacant()) continue;
+    ++class_count;
     unassigned_rate -= policy.resolve_class(traffic_class).reservation;
     total_weight += traffic_class.weight;
   }
   for (ClassIndex index = 1; index <= kMaxClassCount; ++index) {
-    if (index >= classes.size()) {
+    if (index >= classes.size() || classes[index].is_vacant()) {
       cpu.remove_tenant(get_cpu_account(id, index));
       continue;
     }
-    const double reservation = policy.resolve_class(classes[index]).reservation +
-                               (std::max(unassigned_rate, 0.0) / static_cast<double>(classes.size()));
+    const double reservation =
+        policy.resolve_class(classes[index]).reservation + (std::max(unassigned_rate, 0.0) / class_count);
     cpu.set_tenant(get_cpu_account(id, index), policy.tier, std::min(reservation, policy.reservation),
                    policy.weight * classes[index].weight / total_weight);
   }

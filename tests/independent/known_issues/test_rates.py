@@ -64,7 +64,6 @@ class RateTest(TmpfsTest):
         start_fault()
         self.assertGreaterEqual(measure_min_fraction(2, duration), min_fraction, "the part of a reservation")
 
-    @expect_failure
     def test_reservations_hold_beside_abandoned_writes(self):
         cluster = self.start_disks(25)
         writer, reader, bronze = (cluster.add_tenant(name=name) for name in ["writer", "reader", "bronze"])
@@ -76,7 +75,6 @@ class RateTest(TmpfsTest):
             [(start_load(self, writer, "PUT", make_paths("", 2000), 60, bytes(SMALL_SIZE)), SMALL_WRITE_PRICE, 70),
              (start_load(self, reader, "GET", paths, 60), 6 * self.get_shard_price(128 * KIB), 70)], 45, 0.95)
 
-    @expect_failure
     def test_a_reservation_holds_with_uneven_demand_and_a_cut_link(self):
         cluster = self.start_disks(20, gateway_count=2)
         sequencer = self.find_sequencer_node()
@@ -125,12 +123,10 @@ class RateTest(TmpfsTest):
         return [count * 6 * self.get_shard_price(STRIPE_SIZE) / WINDOW_DURATION
                 for count in count_by_window(times, start_time, start_time + 15)]
 
-    @expect_failure
     def test_a_class_keeps_its_limit_after_the_removal_of_another(self):
         rates = self.download_during_class_removal([["batch", "--limit", 20], ["web", "--reservation", 60]])
         self.assertLess(max(rates), 1.2 * 20, "units per second")  # With the burst.
 
-    @expect_failure
     def test_a_class_keeps_its_reservation_after_the_removal_of_another(self):
         rates = self.download_during_class_removal([["web", "--reservation", 60], ["batch", "--limit", 14]],
                                                    "--limit", 90)
@@ -150,12 +146,10 @@ class RateTest(TmpfsTest):
         self.assertLess(max(count_by_window(times, start_time, time.monotonic())),
                         1.02 * limit * (WINDOW_DURATION + 1), "the units of a window, which has a burst of 1 s")
 
-    @expect_failure
     def test_a_class_keeps_its_limit_after_a_pause(self):
         cluster = self.start_disks(10)
         self.assert_class_limit_holds(lambda: cluster.pause_processes(cluster.list_names("node"), 5))
 
-    @expect_failure
     def test_a_class_keeps_its_limit_over_a_flapping_link(self):
         cluster = self.start_disks(10, gateway_count=3)
         sequencer = self.find_sequencer_node()

@@ -40,6 +40,16 @@ INSTANTIATE_TEST_SUITE_P(Links, ActiveShare,
 
 TEST_P(ActiveShare, IdleClientsWithholdNoPartOfAReservation) { expect_reservations_granted_once(2s); }
 
+TEST_P(ActiveShare, AClientWithLittleDemandWithholdsNoPartOfAReservation) {
+  SequencerModel model(
+      {{.reservation = 5, .weight = 0.01, .client_count = 1, .last_client_load = 0.05}, {.weight = 100}});
+  model.has_client_counts = true;
+  model.select_replica = model_.select_replica;
+  model.run_for(14s);
+  EXPECT_GE(model.get_min_rate(0, 2s), 5);
+  EXPECT_LE(model.get_rate(0, 2s, 12s), 5 * 1.08);
+}
+
 TEST_P(ActiveShare, ASequencerThatHearsAllClientsAgainGrantsTheReservationOnce) {
   model_.select_replica = [](std::size_t) { return 0; };
   model_.run_for(12s);

@@ -79,17 +79,22 @@ void SequencerModel::exchange_reports(std::size_t index) {
 }
 
 void SequencerModel::exchange_active_tenants(std::size_t shard) {
-  std::vector<std::vector<TenantId>> lists;
-  std::map<TenantId, std::uint32_t> client_counts;
+  std::vector<std::vector<TenantDemand>> lists;
+  std::map<TenantId, TenantDemand> sums;
   for (const auto& client : clients_) {
-    const auto tenants = client->shards[shard].list_active_tenants(now_);
-    if (!tenants) return;
-    for (const TenantId tenant : lists.emplace_back(*tenants)) ++client_counts[tenant];
+    const auto demands = client->shards[shard].list_demands(now_);
+    if (!demands) return;
+    for (const TenantDemand& entry : lists.emplace_back(*demands)) {
+      ++sums[entry.tenant].client_count;
+      sums[entry.tenant].total_demand += entry.demand;
+    }
   }
   for (std::size_t client = 0; client < kClientCount; ++client) {
-    std::vector<std::uint32_t> counts;
-    for (const TenantId tenant : lists[client]) counts.push_back(client_counts[tenant]);
-    clients_[client]->shards[shard].accept_client_counts(lists[client], counts, now_);
+    for (TenantDemand& entry : lists[client]) {
+      entry.client_count = sums[entry.tenant].client_count;
+      entry.total_demand = sums[entry.tenant].total_demand;
+    }
+    clients_[client]->shards[shard].accept_demands(lists[client], now_);
   }
 }
 
@@ -120,6 +125,8 @@ void SequencerModel::run_for(Duration duration) {
         arrival_credits_[id] -= tenant.price;
         add_job(random_.draw_below(tenant.client_count), id);
       }
+      if (tenant.last_client_load > 0 && random_.draw_bool(tenant.last_client_load / tenant.price))
+        add_job(kClientCount - 1, id);
       for (std::size_t client = 0; !tenant.load && client < tenant.client_count; ++client) {
         while (get_shard(client, id).get_flow_status(id).queued_count < kBacklogCount) add_job(client, id);
       }

@@ -29,6 +29,7 @@ class SequencerModel {
     int price = 1;
     std::size_t client_count = kClientCount;  // It keeps requests queued at this many clients.
     std::optional<double> load;               // Or it sends this much, to each client in turn.
+    double last_client_load = 0;              // It also sends this much to the last client.
   };
 
   explicit SequencerModel(std::vector<Tenant> tenants, std::size_t shard_count = 1);

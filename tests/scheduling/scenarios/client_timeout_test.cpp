@@ -58,6 +58,20 @@ timeout = "{}"
                                     client.cluster_keys));
 }
 
+TEST(AbandonedWrites, TakeNoMoreDiskTimeThanTheirTenantHasReserved) {
+  const history::RunRecord record = run_scenario_file("reservations/abandoned_writes.toml", 1);
+  const auto get_gold_rate = [&](history::Interval interval) {
+    double units = 0;
+    for (const history::Attempt& attempt : record.clients.attempts) {
+      if (record.tenants[attempt.tenant].name == "gold-0" && attempt.is_success() &&
+          interval.contains(attempt.completed))
+        units += attempt.price_units;
+    }
+    return units / to_seconds(interval.get_length());
+  };
+  for (Duration begin = 2s; begin <= 30s; begin += 1s) EXPECT_GE(get_gold_rate({begin, begin + 10s}), 140) << begin;
+}
+
 void expect_more_refusals_than_errors(const SimulatedRun& run) {
   const std::vector<history::Attempt> attempts = run.list_attempts("throttled");
   const auto busy_count = std::ranges::count_if(attempts, &history::Attempt::is_busy);

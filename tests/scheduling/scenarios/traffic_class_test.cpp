@@ -214,6 +214,36 @@ key_skew = 0.0
   }
 }
 
+// The tenant's reservation goes on releasing requests during the pause. Ten gateways use brokers.
+TEST(TrafficClass, KeepsItsLimitAfterAPauseOfTheNodes) {
+  for (const int gateway_count : {2, 10}) {
+    SCOPED_TRACE(gateway_count);
+    scenario::Scenario scenario = make_scenario("30s", R"(
+[[tenants]]
+name = "web"
+reservation = 400
+timeout = "20s"
+[[tenants.classes]]
+name = "limited"
+limit = 50
+load = 100
+read_fraction = 1.0
+sizes = { "4KiB" = 1 }
+key_skew = 0.0
+[[events]]
+at = "12s"
+action = "pause"
+count = "all"
+duration = "5s"
+)");
+    scenario.gateway_count = gateway_count;
+    const SimulatedRun run(scenario);
+    run.expect_exercised({"limit"});
+    EXPECT_GT(ClassFigures(run).get_rate("web-0/limited", {2s, 12s}), 0.95 * 50);
+    EXPECT_GT(ClassFigures(run).get_rate("web-0/limited", {18s, 28s}), 0.95 * 50);
+  }
+}
+
 TEST(TrafficClass, GivesItsTenantNoMoreThanItsWeight) {
   const SimulatedRun run(
       make_scenario("25s", make_tenant_tables("weight = 4", "weight = 100") + std::string(kSaturatingNeighbor)));

@@ -61,16 +61,22 @@ void LimitBroker::update_tenants() {
   claims_.set_policy_version(table_.get_version());
   absl::erase_if(tenants_, [&](const auto& entry) {
     // A tenant that is newer than the table keeps its account.
-    if (!table_.is_removed(entry.first)) return false;
+    if (!table_.is_removed(get_limit_account_tenant(entry.first))) return false;
     claims_.remove_tenant(entry.first);
     return true;
   });
+  const auto set_policy = [this](TenantId account, const TenantPolicy& policy) {
+    TenantEntry& entry = tenants_[account];
+    if (entry.claim && entry.policy == policy) return;
+    entry.policy = policy;
+    entry.claim = claims_.set_tenant(account, policy);
+  };
+  const auto is_known = [this](TenantId account) { return tenants_.contains(account); };
   for (const auto& [id, tenant] : table_.get_tenants()) {
     if (get_shard_index(id, claims_.get_session_count()) != group_index_) continue;
-    TenantEntry& entry = tenants_[id];
-    if (entry.claim && entry.policy == tenant.policy) continue;
-    entry.policy = tenant.policy;
-    entry.claim = claims_.set_tenant(id, tenant.policy);
+    set_policy(id, tenant.policy);
+    for (const auto& [account, policy] : list_class_limit_accounts(id, tenant.policy, is_known))
+      set_policy(account, policy);
   }
 }
 
@@ -137,7 +143,7 @@ void LimitBroker::apply_report(Session& session, const TokenFlow& report) {
   Flow& flow = session.flows[report.tenant];
   const TokenFlow previous = std::exchange(flow.report, report);
   if (session.policy_version > table_.get_version() && report.limit > 0 && std::isfinite(report.limit) &&
-      !table_.is_removed(report.tenant) &&
+      !table_.is_removed(get_limit_account_tenant(report.tenant)) &&
       get_shard_index(report.tenant, claims_.get_session_count()) == group_index_) {
     lower_limit(tenants_[report.tenant], report);
   }

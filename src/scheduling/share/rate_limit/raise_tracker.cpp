@@ -38,12 +38,14 @@ void RaiseTracker::update_limits(TimePoint now) {
 
 void RaiseTracker::apply_table(TimePoint now) {
   version_ = tenants_.get_version();
-  absl::erase_if(limits_, [&](const auto& entry) {
-    const Tenant* tenant = tenants_.find_by_id(entry.first);
-    return tenant == nullptr || !tenant->policy.limit;
-  });
+  decltype(limits_) previous = std::exchange(limits_, {});
+  const auto set_limit = [&](TenantId account, std::optional<double> limit) {
+    if (limit) (limits_[account] = std::move(previous[account])).set_limit(*limit, 0, now);
+  };
   for (const auto& [id, tenant] : tenants_.get_tenants()) {
-    if (const std::optional<double> limit = tenant.policy.limit) limits_[id].set_limit(*limit, 0, now);
+    set_limit(id, tenant.policy.limit);
+    for (const auto& [account, policy] : list_class_limit_accounts(id, tenant.policy, [](TenantId) { return false; }))
+      set_limit(account, policy.limit);
   }
 }
 

@@ -87,10 +87,8 @@ Result<WriteClaims::Reply> RateLimitArbiter::write_claims(const WriteClaims& req
   WriteClaims::Reply reply = table_.read_claims(request, now);
   reply.history_duration = get_history_duration();
   reply.lacks_lease = maps_.lacks_lease(now);
-  if (request.active_tenants && reply.gateway_count > 0 && reply.sequence >= request.changes.sequence) {
-    reply.active_gateway_counts =
-        activity_.exchange_list(request.header.gateway, *request.active_tenants, reply.gateway_count, now);
-  }
+  if (reply.gateway_count > 0 && reply.sequence >= request.changes.sequence)
+    activity_.exchange_list(request, reply, now);
   return reply;
 }
 

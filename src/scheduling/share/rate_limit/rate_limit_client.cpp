@@ -63,28 +63,41 @@ void RateLimitClient::update_gateway_count() {
 void RateLimitClient::set_activity_hooks(std::size_t index, RateLimitSession::ActivityHooks hooks) {
   RateLimitSession& session = claims_.get_session(index);
   session.set_activity_hooks(
-      {std::move(hooks.list_tenants),
-       [this, &session, accept_counts = std::move(hooks.accept_counts)](auto tenants, auto counts) {
-         if (!uses_brokers_ || session.get_gateway_count() >= get_gateway_count()) accept_counts(tenants, counts);
+      {std::move(hooks.list_tenants), [this, &session, accept_counts = std::move(hooks.accept_counts)](auto demands) {
+         if (!uses_brokers_ || session.get_gateway_count() >= get_gateway_count()) accept_counts(demands);
        }});
 }
 
-void RateLimitClient::set_tenant(TenantId tenant, const TenantPolicy& policy) {
-  std::shared_ptr<Entry>& entry = entries_[tenant];
+void RateLimitClient::set_account(TenantId account, const TenantPolicy& policy) {
+  std::shared_ptr<Entry>& entry = entries_[account];
   if (!entry) entry = std::make_shared<Entry>();
-  entry->claim = claims_.set_tenant(tenant, policy);
-  if (policy.limit || entry->limit) tokens_.set_tenant(tenant, entry->claim->brokers);
+  entry->claim = claims_.set_tenant(account, policy);
+  if (policy.limit || entry->limit) tokens_.set_tenant(account, entry->claim->brokers);
   entry->limit = policy.limit;
   entry->burst = policy.burst;
   claims_.get_session(0).start_renewals();
-  notify_waiters(tenant);
+  notify_waiters(account);
+}
+
+void RateLimitClient::remove_account(TenantId account) {
+  notify_waiters(account);
+  if (const auto entry = entries_.extract(account)) entry.mapped()->limit.reset();
+  claims_.remove_tenant(account);
+  tokens_.remove_tenant(account);
+}
+
+void RateLimitClient::set_tenant(TenantId tenant, const TenantPolicy& policy) {
+  set_account(tenant, policy);
+  const auto is_known = [this](TenantId account) { return entries_.contains(account); };
+  for (const auto& [account, rates] : list_class_limit_accounts(tenant, policy, is_known)) set_account(account, rates);
 }
 
 void RateLimitClient::remove_tenant(TenantId tenant) {
-  notify_waiters(tenant);
-  if (const auto entry = entries_.extract(tenant)) entry.mapped()->limit.reset();
-  claims_.remove_tenant(tenant);
-  tokens_.remove_tenant(tenant);
+  remove_account(tenant);
+  for (ClassIndex index = 0; index < qos::kClassIndexCount; ++index) {
+    if (const TenantId account = get_class_limit_account(tenant, index); entries_.contains(account))
+      remove_account(account);
+  }
 }
 
 void RateLimitClient::set_policy_version(std::uint64_t version) {

@@ -43,6 +43,7 @@ class RateLimitClient {
   // `maps` holds a map with groups, and outlives this object.
   RateLimitClient(GatewayId gateway, MapClient& maps);
 
+  // These include the accounts of the tenant's classes, which the later methods take as tenants.
   void set_tenant(TenantId tenant, const TenantPolicy& policy);
   void remove_tenant(TenantId tenant);
   void set_policy_version(std::uint64_t version);
@@ -100,6 +101,8 @@ class RateLimitClient {
     TimePoint charge_time;
   };
 
+  void set_account(TenantId account, const TenantPolicy& policy);
+  void remove_account(TenantId account);
   Entry* find_limited_entry(TenantId tenant);
   void update_gateway_count();
   bool check_resume(TenantId tenant);

@@ -28,6 +28,26 @@ qos::LimitShareProfile get_peer_bounds(const WriteClaims::Reply& reply, std::siz
   return bounds;
 }
 
+void attach_demands(std::span<const qos::TenantDemand> demands, WriteClaims& request) {
+  std::vector<TenantId>& tenants = request.active_tenants.emplace();
+  for (const qos::TenantDemand& entry : demands) {
+    tenants.push_back(entry.tenant);
+    request.active_demands.push_back(entry.demand);
+  }
+}
+
+// Returns whether `reply` has a count for each of `demands`. Without a total, all gateways count as equal.
+bool copy_demand_sums(const WriteClaims::Reply& reply, std::span<qos::TenantDemand> demands) {
+  if (!reply.active_gateway_counts || reply.active_gateway_counts->size() != demands.size()) return false;
+  for (std::size_t index = 0; index < demands.size(); ++index) {
+    qos::TenantDemand& entry = demands[index];
+    entry.client_count = (*reply.active_gateway_counts)[index];
+    entry.total_demand = index < reply.active_demand_totals.size() ? reply.active_demand_totals[index]
+                                                                   : entry.client_count * entry.demand;
+  }
+  return true;
+}
+
 }  // namespace
 
 RateLimitSession::RateLimitSession(GatewayId gateway, GroupId group, MapClient& maps,
@@ -158,18 +178,17 @@ Task<std::vector<WriteClaims::Reply>> RateLimitSession::write_claims(std::vector
   const TimePoint send_time = runtime_.now();
   check_resume(send_time);
   running_time_ = send_time;
-  std::optional<std::vector<TenantId>> active_tenants;
-  if (activity_hooks_.list_tenants && send_time >= writer_.get_renewal_time())
-    active_tenants = activity_hooks_.list_tenants();
+  std::optional<std::vector<qos::TenantDemand>> demands;
+  if (activity_hooks_.list_tenants && send_time >= writer_.get_renewal_time()) demands = activity_hooks_.list_tenants();
   const Duration lease = get_lease_duration(send_time);
   if (allows_slow_rounds_) writer_.set_round_timeout(lease - kRenewalInterval);
   WriteClaims request{.tenants = std::move(tenants),
                       .list_peers = list_peers,
                       .policy_version = policy_version_,
-                      .active_tenants = active_tenants,
                       .list_raises = needs_raises_,
                       .list_contended = is_broker_ && send_time >= writer_.get_renewal_time(),
                       .lease = lease};
+  if (demands) attach_demands(*demands, request);
   std::vector<WriteClaims::Reply> replies = co_await writer_.write_claims(std::move(request));
   check_lease(runtime_.now());
   if (replies.empty()) co_return replies;
@@ -192,9 +211,8 @@ Task<std::vector<WriteClaims::Reply>> RateLimitSession::write_claims(std::vector
   const auto complete = std::ranges::find_if(replies, [&](const WriteClaims::Reply& reply) {
     return reply.active_gateway_counts && reply.gateway_count == gateway_count_;
   });
-  if (active_tenants && complete != replies.end())
-    activity_hooks_.accept_counts(*active_tenants,
-                                  complete->active_gateway_counts.value_or(std::vector<std::uint32_t>()));
+  if (demands && complete != replies.end() && copy_demand_sums(*complete, *demands))
+    activity_hooks_.accept_counts(*demands);
   if (!synchronize_policies(replies, send_time)) replies.clear();
   co_return replies;
 }

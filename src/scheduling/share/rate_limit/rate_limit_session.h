@@ -23,8 +23,8 @@ class RateLimitSession {
 
   // The renewals carry the lists of active tenants, as `qos::SequencerClient` gives and takes them.
   struct ActivityHooks {
-    std::function<std::optional<std::vector<TenantId>>()> list_tenants;
-    std::function<void(std::span<const TenantId>, std::span<const std::uint32_t>)> accept_counts;
+    std::function<std::optional<std::vector<qos::TenantDemand>>()> list_tenants;
+    std::function<void(std::span<const qos::TenantDemand>)> accept_counts;
   };
   void set_activity_hooks(ActivityHooks hooks) { activity_hooks_ = std::move(hooks); }
 

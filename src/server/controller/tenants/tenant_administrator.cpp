@@ -205,6 +205,10 @@ std::optional<Proposal> TenantAdministrator::propose_change(const control::Chang
   Result<TenantPlan> plan =
       plan_tenant_changes(tenants, request.changes, request.options, leader_.get_health().get_capacity(),
                           leader_.get_health().get_deliverable_fraction(), runtime_);
+  // Version 0.7.0 numbers the classes without gaps, and all processes must agree.
+  if (plan.ok() && !state_.get_map().is_upgrade_finalized()) {
+    for (Tenant& tenant : plan->delta.changed) tenant.policy.vacant_class_mask = 0;
+  }
   if (plan.ok() && wire::needs_format4(plan->delta) && !state_.get_map().has_format4()) {
     plan = absl::FailedPreconditionError(
         "version 0.6.0 knows no added keys and no traffic classes; run `tierq upgrade finalize` first");

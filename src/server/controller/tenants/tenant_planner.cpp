@@ -44,14 +44,8 @@ Status remove_key(Tenant& tenant, const std::string& access_key) {
   return absl::NotFoundError(fmt::format("access key {:?} does not exist", access_key.substr(0, kMaxTenantNameLength)));
 }
 
-void set_class(TenantPolicy& policy, const ClassChange& change) {
-  const auto existing = std::ranges::find(policy.classes, change.name, &TrafficClass::name);
-  update_class(existing != policy.classes.end() ? *existing : policy.classes.emplace_back(TrafficClass{change.name}),
-               change);
-}
-
 Status remove_class(Tenant& tenant, const std::string& name) {
-  if (std::erase_if(tenant.policy.classes, [&](const TrafficClass& entry) { return entry.name == name; }) == 0)
+  if (!tenant.policy.remove_class(name))
     return absl::NotFoundError(fmt::format("class {:?} is not defined", name.substr(0, kMaxClassNameLength + 1)));
   for (const AddedKey& key : tenant.added_keys) {
     if (!tenant.policy.find_class_index(key.scope.class_name)) {
@@ -71,7 +65,7 @@ Status update_tenant(Tenant& tenant, const TenantChange& change, Runtime& runtim
     case TenantAction::kRemoveClass:
       return remove_class(tenant, change.traffic_class.name);
     case TenantAction::kSetClass:
-      set_class(tenant.policy, change.traffic_class);
+      update_class(tenant.policy.find_or_add_class(change.traffic_class.name), change.traffic_class);
       break;
     case TenantAction::kRotateKeys:
       generate_keys(tenant, runtime);

@@ -85,7 +85,8 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::acquire_ticket(const Requester& 
        .is_transfer_start = is_first_wait && !requester.context.is_charged,
        .has_more_stripes = step.has_more_stripes,
        .request_time = requester.context.request_time,
-       .client_deadline = std::max(requester.context.max_deadline, step.deadline)});
+       .client_deadline = std::max(requester.context.max_deadline, step.deadline),
+       .cancellation = requester.context.cancellation});
   if (is_first_wait && absl::IsDeadlineExceeded(ticket.status())) {
     ticket = make_busy_status("the tenant is throttled: the request was not admitted in time for its deadline", 10ms);
   }

@@ -105,7 +105,7 @@ TEST_F(KeyAndClassTest, RefusesABadClassWithTheCause) {
   EXPECT_THAT(get_error(set_class({"e"})), HasSubstr("5 classes exceed the limit of 4"));
   ASSERT_TRUE(add_key({.class_name = "b"}).ok());
   EXPECT_THAT(get_error(change_tenant({.action = kRemoveClass, .traffic_class = {"b"}})), HasSubstr("selects class"));
-  EXPECT_EQ(change_tenant({.action = kRemoveClass, .traffic_class = {"a"}})->policy.find_class_index("b"), 1);
+  EXPECT_EQ(change_tenant({.action = kRemoveClass, .traffic_class = {"a"}})->policy.find_class_index("b"), 2);
 }
 
 class UnfinalizedKeyTest : public KeyAndClassTest {
