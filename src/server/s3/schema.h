@@ -49,8 +49,11 @@ std::optional<Duration> get_bucket_creation_time(const ObjectMetadata& metadata)
 void set_bucket_creation_time(ObjectMetadata& metadata, Duration creation_time);
 
 // An element of `ObjectMetadata::fields` that is not sent. It has the latest date of the key's earlier versions, in
-// seconds, if a clock has put that after the object's own.
+// seconds, if that may be after the object's own.
 inline constexpr std::string_view kReplacedDateField = "x-tierq-replaced-date";
+
+// Another such element. It has the start of an overtaken write, in nanoseconds, which listings show.
+inline constexpr std::string_view kStartTimeField = "x-tierq-start-time";
 
 // Another such element, without a value. A multipart object has it if its completion had no precondition.
 inline constexpr std::string_view kUnconditionalField = "x-tierq-unconditional";

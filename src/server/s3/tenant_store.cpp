@@ -2,8 +2,8 @@
 
 #include "server/s3/bucket/orphaned_objects.h"
 #include "server/s3/multipart/manifest_verifier.h"
+#include "server/s3/object/object_date.h"
 #include "server/s3/object/pipeline.h"
-#include "server/s3/request/conditions.h"
 #include "server/s3/request/error.h"
 #include "server/s3/s3_limits.h"
 #include "storage/protocol/refusal_retry.h"

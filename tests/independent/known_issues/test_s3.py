@@ -124,7 +124,6 @@ class S3Test(TmpfsTest):
             time.sleep(1)
         self.assertEqual(received_size, len(body))
 
-    @expect_failure
     def test_a_sync_uploads_a_file_that_an_overlapping_sync_has_reverted(self):
         client = self.start_client()
         environment = {

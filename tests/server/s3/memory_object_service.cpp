@@ -189,8 +189,10 @@ Task<Status> MemoryObjectService::delete_object(RequestContext context, Bytes ke
   if (context.is_charge_exempt) --priced_step_count;
   Record tombstone = start_write(context, key);
   tombstone.metadata = context.tombstone_metadata;
-  if (context.make_tombstone_metadata != nullptr)
-    tombstone.metadata = context.make_tombstone_metadata(get_record(context.tenant, key));
+  if (context.make_tombstone_metadata != nullptr) {
+    const Duration now = runtime_.get_wall_time().time_since_epoch();
+    tombstone.metadata = context.make_tombstone_metadata(get_record(context.tenant, key), now);
+  }
   if (const DeletePrecondition* precondition = context.delete_precondition) {
     if (Status status = co_await (*precondition)(/*has_begun_commit=*/false); !status.ok()) co_return status;
   }

@@ -56,8 +56,9 @@ struct RequestContext {
   // started since. It stops at an error. So it deletes no write that starts after the last success of this function.
   const DeletePrecondition* delete_precondition = nullptr;
 
-  // If set, it gives a delete's tombstone its metadata. The next write finds it in `get_previous_record`.
-  Bytes (*make_tombstone_metadata)(const Record& deleted) = nullptr;
+  // If set, it gives a delete's tombstone its metadata. The next write finds it in `get_previous_record`. `now` is the
+  // corrected wall time.
+  Bytes (*make_tombstone_metadata)(const Record& deleted, Duration now) = nullptr;
   std::string_view tombstone_metadata;  // Used without that function.
 
   // The request waits for most of its time instead of being refused when its tenant's queue is full. The caller bounds

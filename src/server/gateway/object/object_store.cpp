@@ -248,8 +248,10 @@ Task<Status> ObjectStore::delete_object(RequestContext context, Bytes key) {
   const Cancellation::Guard guard(context.cancellation);
   Record tombstone = pipeline_->make_record(context, *previous);
   tombstone.metadata = context.tombstone_metadata;
-  if (context.make_tombstone_metadata != nullptr)
-    tombstone.metadata = context.make_tombstone_metadata(previous->record);
+  if (context.make_tombstone_metadata != nullptr) {
+    const Duration now = correct_wall_time(pipeline_->runtime.get_wall_time().time_since_epoch());
+    tombstone.metadata = context.make_tombstone_metadata(previous->record, now);
+  }
   if (*ticket) (*ticket)->record_blocked();
   if (Status status = co_await pipeline_->commit_record(key, tombstone, previous->record, context.deadline, nullptr,
                                                         context.cancellation, precondition ? &precondition : nullptr);

@@ -2,6 +2,7 @@
 #include "server/s3/bucket/listing.h"
 #include "server/s3/handlers.h"
 #include "server/s3/multipart/stored_upload.h"
+#include "server/s3/object/object_date.h"
 
 namespace tierq::s3 {
 namespace {
@@ -56,7 +57,7 @@ class ListResponse {
       XmlElement element = get_root().add_element(as_versions ? "Version" : "Contents");
       element.add_text("Key", encode_key(entry.name));
       if (as_versions) element.add_text("VersionId", "null").add_bool("IsLatest", true);
-      element.add_time("LastModified", metadata->modification_time)
+      element.add_time("LastModified", get_listed_time(*metadata))
           .add_text("ETag", format_etag(metadata->md5, metadata->part_count))
           .add_number("Size", metadata->size)
           .add_text("StorageClass", "STANDARD");

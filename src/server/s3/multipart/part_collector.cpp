@@ -137,7 +137,7 @@ Task<Status> PartCollector::delete_object_version(TenantStore& store, ObjectName
   if (upload) {
     const Result<bool> can_collect = co_await announce_delete(store, *upload);
     if (!can_collect.ok()) co_return can_collect.status();
-    if (!*can_collect) metadata = make_delete_credit(upload->id, record);
+    if (!*can_collect) metadata = make_delete_credit(upload->id, record, store.get_timestamp());
   }
   const Status status =
       co_await store.delete_object(make_object_key(object), record.version, nullptr, std::move(metadata));

@@ -8,8 +8,8 @@
 #include "server/s3/multipart/upload_collector.h"
 #include "server/s3/multipart/upload_credit.h"
 #include "server/s3/object/conflict_backoff.h"
+#include "server/s3/object/object_date.h"
 #include "server/s3/object/pipeline.h"
-#include "server/s3/request/conditions.h"
 
 namespace tierq::s3 {
 namespace {
@@ -127,8 +127,8 @@ Task<Status> UploadCloser::begin_completion(Upload upload, Completion completion
   const Rank rank = (*writer)->get_rank();
   first_attempt_ = first_attempt_.value_or(rank);
   set_bucket_creation_time(completion.object, *bucket);
-  set_object_date(completion.object, upload.metadata.creation_time, (*writer)->get_previous_record(),
-                  store_.get_timestamp());
+  set_object_date(completion.object, {upload.metadata.creation_time, store_.get_timestamp()},
+                  (*writer)->get_previous_record(), store_.is_upgrade_finalized());
   CommitFlags flags(*this, upload, **writer, omits_attempts);
   if (Status status = co_await record_attempt(upload, std::move(completion), **writer); !status.ok()) co_return status;
 

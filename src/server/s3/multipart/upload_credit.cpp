@@ -2,7 +2,7 @@
 
 #include "server/s3/multipart/stored_upload.h"
 #include "server/s3/multipart/upload_garbage.h"
-#include "server/s3/request/conditions.h"
+#include "server/s3/object/object_date.h"
 #include "storage/store/collection_entry.h"
 
 namespace tierq::s3 {
@@ -25,9 +25,9 @@ Task<Status> clear_credit(TenantStore& store, Bytes key, const Record& record, U
 
 }  // namespace
 
-Bytes make_delete_credit(UniqueId id, const Record& manifest) {
+Bytes make_delete_credit(UniqueId id, const Record& manifest, Duration now) {
   const std::uint64_t size = decode_stored<ObjectMetadata>(manifest.metadata).value_or(ObjectMetadata()).size;
-  return encode_credit(id, static_cast<std::int64_t>(size)) + make_deleted_object_metadata(manifest);
+  return encode_credit(id, static_cast<std::int64_t>(size)) + make_deleted_object_metadata(manifest, now);
 }
 
 Task<Bytes> make_abort_credit(TenantStore& store, ObjectName object, UniqueId id) {

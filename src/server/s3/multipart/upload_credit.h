@@ -8,7 +8,7 @@
 namespace tierq::s3 {
 
 // The metadata for the tombstone of `manifest`, which is the object of the upload `id`.
-Bytes make_delete_credit(UniqueId id, const Record& manifest);
+Bytes make_delete_credit(UniqueId id, const Record& manifest, Duration now);
 
 // For the abort of an upload without a completion. It covers the current attempts in the available groups. Empty if the
 // object's key may have a credit for them.

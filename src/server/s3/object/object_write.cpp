@@ -2,6 +2,7 @@
 
 #include "server/s3/bucket/orphaned_objects.h"
 #include "server/s3/object/current_object.h"
+#include "server/s3/object/object_date.h"
 #include "server/s3/request/conditions.h"
 
 namespace tierq::s3 {
@@ -67,7 +68,8 @@ Task<Status> ObjectWrite::commit_write(std::unique_ptr<ObjectWriter> writer, Obj
     if (!status.ok()) co_return status;
   }
   const Duration now = operation_.get_timestamp();
-  set_object_date(metadata, now - (store.get_runtime().now() - start_time_), writer->get_previous_record(), now);
+  set_object_date(metadata, {now - (store.get_runtime().now() - start_time_), now}, writer->get_previous_record(),
+                  store.is_upgrade_finalized());
   const Status status = co_await try_commit(*writer, metadata);
   if (!absl::IsAlreadyExists(status) || expected_version_ != Version{}) co_return status;
 

@@ -103,7 +103,7 @@ void add_stored_fields(http::ResponseHead& head, const std::vector<Parameter>& f
   }
   for (const Parameter& field : fields) {
     if (is_tag_field(field) || field.name == kReplacedDateField || field.name == kUnconditionalField ||
-        field.name == kBucketCreationTimeField)
+        field.name == kBucketCreationTimeField || field.name == kStartTimeField)
       continue;
     if (request.get_parameters().empty() || !request.find_parameter(std::string(kOverridePrefix) + field.name)) {
       add_field(field.name, field.name.starts_with(kUserPrefix) ? encode_user_value(field.value) : field.value);

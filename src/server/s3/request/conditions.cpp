@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "net/http/text.h"
+#include "server/s3/object/object_date.h"
 #include "server/s3/request/error.h"
-#include "storage/store/collection_entry.h"
 
 namespace tierq::s3 {
 namespace {
@@ -18,18 +18,6 @@ bool contains_etag(std::string_view list, const ObjectMetadata& metadata, bool i
     if (element == "*" || unquote_etag(element) == unquote_etag(etag)) return true;
   }
   return false;
-}
-
-std::chrono::sys_seconds get_modification_second(const ObjectMetadata& metadata) {
-  return std::chrono::floor<std::chrono::seconds>(WallTime(metadata.modification_time));
-}
-
-// The latest date that this version or an earlier one has had.
-std::chrono::sys_seconds get_latest_second(const ObjectMetadata& metadata) {
-  const auto field = std::ranges::find(metadata.fields, kReplacedDateField, &Parameter::name);
-  const auto seconds = field == metadata.fields.end() ? std::nullopt : http::parse_unsigned(field->value);
-  return std::max(get_modification_second(metadata),
-                  std::chrono::sys_seconds(std::chrono::seconds(seconds.value_or(0))));
 }
 
 // Returns no value if the field is absent or not a date.
@@ -56,46 +44,7 @@ RangeSpecification parse_range(std::string_view text) {
   return range;
 }
 
-// A write can also replace a version that it has not seen: that of a concurrent write, or one whose tombstone is gone.
-// Such a version may have any date up to `now`.
-void set_replaced_date(ObjectMetadata& metadata, const ObjectMetadata& replaced, Duration now) {
-  std::erase_if(metadata.fields, [](const Parameter& field) { return field.name == kReplacedDateField; });
-  const auto latest = std::max(get_latest_second(replaced), std::chrono::floor<std::chrono::seconds>(WallTime(now)));
-  if (latest <= get_modification_second(metadata)) return;
-  metadata.fields.push_back({std::string(kReplacedDateField), std::to_string(latest.time_since_epoch().count())});
-}
-
 }  // namespace
-
-Bytes make_deleted_object_metadata(const Record& deleted) {
-  const Result<ObjectMetadata> metadata = decode_stored<ObjectMetadata>(remove_credit(deleted.metadata));
-  if (!metadata.ok()) return {};
-  const Duration date =
-      std::max<Duration>(metadata->modification_time, get_latest_second(*metadata).time_since_epoch());
-  // The collector tells a deleted multipart object from a replaced one by its upload id.
-  return encode_stored(ObjectMetadata{.modification_time = date,
-                                      .part_count = metadata->part_count,
-                                      .upload_id = metadata->part_count > 0 ? metadata->upload_id : UniqueId()});
-}
-
-// As in Amazon S3, the date is that of the start: a client takes a file that has changed since for newer.
-void set_object_date(ObjectMetadata& metadata, Duration start_time, const Record& replaced, Duration now) {
-  metadata.modification_time = start_time;
-  const Result<ObjectMetadata> previous = decode_stored<ObjectMetadata>(remove_credit(replaced.metadata));
-  if (!previous.ok()) {
-    set_replaced_date(metadata, {}, now);
-    return;
-  }
-  const Duration previous_second = get_modification_second(*previous).time_since_epoch();
-  metadata.modification_time = std::max(start_time, std::min<Duration>(previous_second + 1s, now));
-
-  // A time without a fraction was advanced by this function, and may be from a commit in the second before.
-  const bool needs_own_date = metadata.part_count > 0 || previous->modification_time == previous_second;
-  const Duration current_second = std::chrono::floor<std::chrono::seconds>(now);
-  if (needs_own_date && previous_second >= current_second && previous_second <= current_second + 1s)
-    metadata.modification_time = current_second + 1s;
-  set_replaced_date(metadata, *previous, now);
-}
 
 Condition evaluate_conditions(const Request& request, const std::string& field_prefix, const ObjectMetadata& metadata) {
   const auto find_field = [&](const char* name) { return request.find_field(field_prefix + name); };

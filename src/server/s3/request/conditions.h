@@ -33,12 +33,4 @@ Result<ByteRange> get_copy_range(const Request& request, std::uint64_t object_si
 // Removes the quotes of an ETag, which clients may omit.
 std::string_view unquote_etag(std::string_view etag);
 
-// The metadata for the tombstone of `deleted`. It has only the latest date that the key has had.
-Bytes make_deleted_object_metadata(const Record& deleted);
-
-// Dates an object whose request or upload began at the wall time `start_time`, and which replaces `replaced` at `now`.
-// The date differs from that of every version of the key that was committed in an earlier second, and a multipart
-// object's also from that of `replaced`. `replaced` may be a tombstone. Requires `metadata.part_count`.
-void set_object_date(ObjectMetadata& metadata, Duration start_time, const Record& replaced, Duration now);
-
 }  // namespace tierq::s3

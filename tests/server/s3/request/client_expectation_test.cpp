@@ -15,7 +15,7 @@ TEST_F(ClientExpectationTest, APlusInTheCopySourceIsASpace) {
   }
 }
 
-TEST_F(ClientExpectationTest, AMultipartObjectHasTheDateOfItsUploadUnlessItReplacesALaterOne) {
+TEST_F(ClientExpectationTest, AMultipartObjectIsListedWithTheDateOfItsUploadAndIsNewerThanItsPredecessor) {
   for (const bool is_written_meanwhile : {false, true}) {
     simulator.run_for(1min);
     const std::string upload = simulator.run_task(create_upload("/bucket/key"));
@@ -23,12 +23,11 @@ TEST_F(ClientExpectationTest, AMultipartObjectHasTheDateOfItsUploadUnlessItRepla
     const std::string etag = run_call({"PUT", get_part_target(upload, 1), "data"}).fields["etag"];
     simulator.run_for(1min);
     if (is_written_meanwhile) run_call({"PUT", "/bucket/key", "other"});
-    const std::string previous = run_call({"GET", "/bucket"}).get_value("//LastModified");
+    const auto previous = http::parse_date(run_call({"HEAD", "/bucket/key"}).fields["last-modified"]);
     simulator.run_for(1min);
     run_call({"POST", upload, make_completion_body({{1, etag}})});
-    const std::string modified = run_call({"GET", "/bucket"}).get_value("//LastModified");
-    EXPECT_GT(modified, previous);
-    EXPECT_EQ(modified == initiated, !is_written_meanwhile);
+    EXPECT_GT(http::parse_date(run_call({"HEAD", "/bucket/key"}).fields["last-modified"]), previous);
+    EXPECT_EQ(run_call({"GET", "/bucket"}).get_value("//LastModified"), initiated);
   }
 }
 

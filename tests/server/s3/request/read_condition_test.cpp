@@ -1,3 +1,4 @@
+#include <absl/time/time.h>
 #include <gtest/gtest-spi.h>
 
 #include <set>
@@ -109,10 +110,16 @@ TEST_F(ReadConditionTest, AFileThatChangesDuringItsPutIsNewerThanTheObject) {
               testing::Optional(testing::Lt(change_time)));
 }
 
-using KnownIssueObjectDate = ServiceTest;
+// The LastModified of the first object in the listing `target`.
+WallTime get_listed_date(ServiceFixture& fixture, std::string target) {
+  const std::string text = fixture.run_call({"GET", std::move(target)}).get_value("//LastModified");
+  absl::Time time;
+  EXPECT_TRUE(absl::ParseTime(absl::RFC3339_full, text, &time, nullptr)) << text;
+  return WallTime(Duration(absl::ToUnixNanos(time)));
+}
 
 // Further syncs upload the changed file before the slow one puts the old content back.
-TEST_F(KnownIssueObjectDate, AFileThatChangesDuringItsPutIsNewerThanTheObjectAfterOverlappingWrites) {
+TEST_F(ReadConditionTest, AFileThatChangesDuringItsPutIsNewerThanTheObjectAfterOverlappingWrites) {
   for (const bool is_multipart : {false, true}) {
     run_call({"PUT", "/bucket/key", "first"});
     std::vector<std::string> dates = {run_call({"HEAD", "/bucket/key"}).fields["last-modified"]};
@@ -132,8 +139,10 @@ TEST_F(KnownIssueObjectDate, AFileThatChangesDuringItsPutIsNewerThanTheObjectAft
     if (is_multipart) run_call({"POST", upload, make_completion_body({{1, etag}})});
     Reply reply = run_call({"GET", "/bucket/key"});
     ASSERT_EQ(reply.body, "old");
-    const auto object_date = http::parse_date(reply.fields["last-modified"]);
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(object_date < change_time), "change_time");
+    EXPECT_LT(get_listed_date(*this, "/bucket"), change_time);
+    const std::string own_date = reply.fields["last-modified"];
+    EXPECT_EQ(get_outcome({"GET", "/bucket/key", "", {{"if-modified-since", own_date}}}), "304");
+    EXPECT_EQ(get_outcome({"GET", "/bucket/key", "", {{"if-unmodified-since", own_date}}}), "200");
     EXPECT_THAT(reply.fields, testing::Each(testing::Key(testing::Not(testing::StartsWith("x-tierq")))));
     for (const std::string& date : dates)
       EXPECT_EQ(get_outcome({"GET", "/bucket/key", "", {{"if-modified-since", date}}}), "200") << date;
@@ -252,9 +261,70 @@ TEST_F(ReadConditionTest, TheDateOfAVersionThatAFastPutReplacedUnseenIsNotReused
   EXPECT_EQ(validate_date_of_unseen_version(*this, 10ms), "200");
 }
 
-TEST_F(KnownIssueObjectDate, TheDateOfAVersionThatAnEarlierPutReplacedUnseenIsNotReused) {
-  const std::string outcome = validate_date_of_unseen_version(*this, 9s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "200"), "304");
+TEST_F(ReadConditionTest, TheDateOfAVersionThatAnEarlierPutReplacedUnseenIsNotReused) {
+  EXPECT_EQ(validate_date_of_unseen_version(*this, 9s), "200");
+}
+
+TEST_F(ReadConditionTest, TheDateOfAVersionThatADeleteReplacedUnseenIsNotReused) {
+  store.get_delay = [](Step step, const Bytes& key) -> Duration {
+    return step == Step::kCommit && key == "obucket/key" ? 200ms : 1ms;
+  };
+  TaskScope calls;
+  calls.spawn(send_slow_put(*this, "first", 5s));
+  calls.spawn(send_slow_put(*this, "third", 8s));
+  const std::string start_date = http::format_date(runtime.get_wall_time());
+  simulator.run_for(5100ms);
+  ASSERT_EQ(get_outcome({"DELETE", "/bucket/key"}), "204");
+  simulator.run_for(5s);
+  ASSERT_EQ(run_call({"GET", "/bucket/key"}).body, "third");
+  EXPECT_EQ(get_outcome({"GET", "/bucket/key", "", {{"if-modified-since", start_date}}}), "200");
+}
+
+TEST_F(ReadConditionTest, AListingShowsTheLastModifiedOfEveryWriteThatNoneOvertakes) {
+  for (int index = 0; index < 300; ++index) {
+    const Duration duration = 100ms * (runtime.get_random().draw_below(2) * runtime.get_random().draw_below(30));
+    switch (runtime.get_random().draw_below(3)) {
+      case 0:
+        run_call({"DELETE", "/bucket/key"});
+        continue;
+      case 1:
+        simulator.run_task(send_slow_put(*this, "data", duration));
+        break;
+      default:
+        const std::string upload = simulator.run_task(create_upload("/bucket/key"));
+        const std::string etag = run_call({"PUT", get_part_target(upload, 1), "data"}).fields["etag"];
+        simulator.run_for(duration);
+        run_call({"POST", upload, make_completion_body({{1, etag}})});
+    }
+    ASSERT_EQ(http::format_date(get_listed_date(*this, "/bucket")),
+              run_call({"HEAD", "/bucket/key"}).fields["last-modified"]);
+  }
+}
+
+TEST_F(ReadConditionTest, ACopyDoesNotInheritTheListedDateOfAnOvertakenWrite) {
+  TaskScope calls;
+  calls.spawn(send_slow_put(*this, "slow", 10s));
+  simulator.run_for(5s);
+  run_call({"PUT", "/bucket/key", "fast"});
+  simulator.run_for(10s);
+  const WallTime copy_time = runtime.get_wall_time();
+  ASSERT_EQ(get_outcome({"PUT", "/bucket/copy", "", {{"x-amz-copy-source", "/bucket/key"}}}), "200");
+  EXPECT_GT(get_listed_date(*this, "/bucket?prefix=copy"), copy_time - 1s);
+}
+
+// `aws s3 sync` between buckets skips an object of the same size unless it is newer than its copy. No date can pass
+// both this test and `AFileThatChangesDuringItsPutIsNewerThanTheObject`.
+using KnownIssueObjectDate = ServiceTest;
+
+TEST_F(KnownIssueObjectDate, ASlowPutIsNewerThanACopyOfItsPredecessor) {
+  run_call({"PUT", "/bucket/key", "old"});
+  TaskScope calls;
+  calls.spawn(send_slow_put(*this, "new", 10s));
+  simulator.run_for(5s);
+  ASSERT_EQ(get_outcome({"PUT", "/bucket/copy", "", {{"x-amz-copy-source", "/bucket/key"}}}), "200");
+  simulator.run_for(10s);
+  const bool is_newer = get_listed_date(*this, "/bucket?prefix=key") > get_listed_date(*this, "/bucket?prefix=copy");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_newer), "is_newer");
 }
 
 using ClusterReadConditionTest = ClusterServiceTest;

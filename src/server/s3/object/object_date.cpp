@@ -1,0 +1,96 @@
+#include "server/s3/object/object_date.h"
+
+#include <algorithm>
+#include <optional>
+#include <string>
+
+#include "net/http/text.h"
+#include "storage/store/collection_entry.h"
+
+namespace tierq::s3 {
+namespace {
+
+// How far a date may be advanced beyond the commit, and beyond the start without a listing showing the start.
+constexpr Duration kMaxAdvance = 1s;
+
+std::chrono::sys_seconds get_second(Duration time) { return std::chrono::floor<std::chrono::seconds>(WallTime(time)); }
+
+std::optional<std::uint64_t> find_number(const ObjectMetadata& metadata, std::string_view name) {
+  const auto field = std::ranges::find(metadata.fields, name, &Parameter::name);
+  return field == metadata.fields.end() ? std::nullopt : http::parse_unsigned(field->value);
+}
+
+// Yields the default value if the key has had no object.
+ObjectMetadata decode_dates(const Record& record) {
+  return decode_stored<ObjectMetadata>(remove_credit(record.metadata)).value_or(ObjectMetadata());
+}
+
+// A time without a fraction was advanced by `set_object_date`, and may be from a commit in the second before.
+bool is_advanced(const ObjectMetadata& metadata) {
+  return metadata.modification_time == get_modification_second(metadata).time_since_epoch();
+}
+
+// A lower bound.
+Duration get_commit_time(const ObjectMetadata& metadata) {
+  if (get_latest_second(metadata) > get_modification_second(metadata))
+    return get_latest_second(metadata).time_since_epoch();
+  return is_advanced(metadata) ? metadata.modification_time - kMaxAdvance : metadata.modification_time;
+}
+
+// A write or delete can also replace a version that it has not seen: that of a concurrent write, or one whose tombstone
+// is gone. Such a version may have any date up to `now`.
+void add_replaced_date(ObjectMetadata& metadata, const ObjectMetadata& replaced, Duration now) {
+  const auto latest = std::max(get_latest_second(replaced), get_second(now));
+  if (latest <= get_modification_second(metadata)) return;
+  metadata.fields.push_back({std::string(kReplacedDateField), std::to_string(latest.time_since_epoch().count())});
+}
+
+}  // namespace
+
+std::chrono::sys_seconds get_modification_second(const ObjectMetadata& metadata) {
+  return get_second(metadata.modification_time);
+}
+
+std::chrono::sys_seconds get_latest_second(const ObjectMetadata& metadata) {
+  const std::chrono::seconds replaced_date(find_number(metadata, kReplacedDateField).value_or(0));
+  return std::max(get_modification_second(metadata), std::chrono::sys_seconds(replaced_date));
+}
+
+Duration get_listed_time(const ObjectMetadata& metadata) {
+  const std::optional<std::uint64_t> start_time = find_number(metadata, kStartTimeField);
+  return start_time ? Duration(static_cast<Duration::rep>(*start_time)) : metadata.modification_time;
+}
+
+void set_object_date(ObjectMetadata& metadata, WriteTimes times, const Record& replaced, bool is_upgrade_finalized) {
+  const auto [start_time, now] = times;
+  const ObjectMetadata previous = decode_dates(replaced);
+  const Duration first_unused_second = get_latest_second(previous).time_since_epoch() + 1s;
+  metadata.modification_time = std::max(start_time, std::min(first_unused_second, now));
+
+  const auto previous_second = get_modification_second(previous);
+  const bool needs_own_date = metadata.part_count > 0 || is_advanced(previous);
+  if (needs_own_date && previous_second >= get_second(now) && previous_second <= get_second(now + kMaxAdvance))
+    metadata.modification_time = get_second(now + kMaxAdvance).time_since_epoch();
+
+  // A copy has the fields of its source.
+  std::erase_if(metadata.fields, [](const Parameter& field) {
+    return field.name == kReplacedDateField || field.name == kStartTimeField;
+  });
+  add_replaced_date(metadata, previous, now);
+  // A gateway of 0.7.0 would send the field to its clients.
+  const bool is_overtaken = get_commit_time(previous) > start_time;
+  if (is_upgrade_finalized && is_overtaken && metadata.modification_time > start_time + kMaxAdvance)
+    metadata.fields.push_back({std::string(kStartTimeField), std::to_string(start_time.count())});
+}
+
+Bytes make_deleted_object_metadata(const Record& deleted, Duration now) {
+  const ObjectMetadata previous = decode_dates(deleted);
+  // The collector tells a deleted multipart object from a replaced one by its upload id.
+  ObjectMetadata tombstone{.modification_time = previous.modification_time,
+                           .part_count = previous.part_count,
+                           .upload_id = previous.part_count > 0 ? previous.upload_id : UniqueId()};
+  add_replaced_date(tombstone, previous, now);
+  return encode_stored(tombstone);
+}
+
+}  // namespace tierq::s3
