@@ -565,7 +565,7 @@ TEST_F(ClusterCollectionTest, NodesSubtractTheCreditOfATombstoneUntilItIsCleared
   const TenantChange change{.action = TenantAction::kSet, .name = "tenant", .terms = {.quota_bytes = kPartSize}};
   ASSERT_TRUE(simulator.run_task(cluster_->get_admin().change_tenants({change})).ok());
   const Record record = simulator.run_task(store.read_record("obucket/key")).value();
-  const Bytes credit = make_delete_credit({1, 2}, record);
+  const Bytes credit = make_delete_credit({1, 2}, record, store.get_timestamp());
   ASSERT_TRUE(simulator.run_task(store.delete_object("obucket/key", record.version, nullptr, credit)).ok());
   simulator.run_for(5s);
   EXPECT_EQ(run_call({"PUT", "/bucket/empty"}).status, 200);
