@@ -1,6 +1,6 @@
 # An overtaken PUT got a later date (clients-1)
 
-**This fix was reverted, and clients-1 is open.** The list omitted versions that a write had replaced unseen, which gave a stale 304 ([2451](2451-the-list-of-earlier-dates-was-incomplete.md)). The rest describes the reverted design.
+**This fix was reverted. [2500](2500-one-date-cannot-serve-syncs-and-validators.md) has the one that holds.** The list omitted versions that a write had replaced unseen, which gave a stale 304 ([2451](2451-the-list-of-earlier-dates-was-incomplete.md)). The rest describes the reverted design.
 
 **Found by** the independent check of S3 clients. A file was replaced during a slow `aws s3 sync`, and a second sync uploaded it. The slow PUT then restored the old content, and every later sync uploaded nothing.
 
