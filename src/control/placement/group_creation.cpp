@@ -82,8 +82,8 @@ class MemberSelector {
       const std::size_t zone_member_count = std::ranges::count(choices, choice.zone, &Choice::zone);
       const std::size_t rack_member_count = std::ranges::count_if(
           choices, [&](const Choice& other) { return other.zone == choice.zone && other.rack == choice.rack; });
-      choice.exhausts_rack = rack_member_count == std::min(cell_.max_members_per_rack, zone.racks[choice.rack].size());
-      choice.exhausts_zone = zone_member_count == cell_.count_possible_members(zone);
+      choice.exhausts_rack = rack_member_count == std::min(zone.max_members_per_rack, zone.racks[choice.rack].size());
+      choice.exhausts_zone = zone_member_count == zone.count_possible_members();
       if (!choice.exhausts_rack) queues.racks.enqueue_entry(choice.rack);
       if (!choice.exhausts_zone && has_zones()) zones_.enqueue_entry(choice.zone);
     }

@@ -38,6 +38,13 @@ bool has_other_member_on(const Group& group, std::size_t slot, NodeId node) {
   return false;
 }
 
+// Whether `node` would lose its claim to another slot, which has a temporary member, by taking `slot`.
+bool awaits_other_slot(const Group& group, std::size_t slot, NodeId node) {
+  return std::ranges::any_of(group.backfills, [&](const Backfill& backfill) {
+    return backfill.is_absent_member && backfill.slot != slot && backfill.source.node == node;
+  });
+}
+
 double get_max_compared_speed(const ClusterMap& map) {
   return std::max(1.0, to_seconds(map.disk_profile.get_unit_cost()) / to_seconds(kMinComparedUnitCost));
 }
@@ -140,12 +147,13 @@ void SlotPlanner::compute_loads() {
   for (GroupId id = 0; id < map_.groups.size(); ++id) {
     const Group& group = map_.groups[id];
     const auto is_copying = [&](std::size_t slot) {
-      return !reports_.is_complete(id, slot) && !reports_.lacks_only_lost_shards(id, slot);
+      return !group.is_temporary(slot) && !reports_.is_complete(id, slot) && !reports_.lacks_only_lost_shards(id, slot);
     };
     for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
       DiskLoad& load = get_load(group.disks[slot]);
       ++load.excess;
       if (group.has_backfill(slot) && is_copying(slot)) ++load.incoming_count;
+      if (group.is_temporary(slot)) ++load.temporary_count;
       ++slot_counts[map_.nodes[group.disks[slot].node].cell];
     }
     for (const Backfill& backfill : group.backfills) {
@@ -190,7 +198,7 @@ void SlotPlanner::update_candidate(NodeId node) {
     const DiskId disk{node, static_cast<std::uint8_t>(index)};
     const Candidate candidate{load.is_slow,
                               load.is_busy,
-                              (load.incoming_count + 1) / topology_.get_disk_weight(disk),
+                              (load.incoming_count + load.temporary_count + 1) / topology_.get_disk_weight(disk),
                               std::llround((load.excess - load.tie_break) / kTieBreakRange),
                               load.tie_break - (load.background_speed / (1 + load.source_count)),
                               disk};
@@ -229,11 +237,11 @@ bool SlotPlanner::can_replace_member(GroupId id, std::size_t slot) const {
   std::size_t synced_count = 0;
   std::size_t joining_count = 0;
   for (std::size_t other = 0; other < kGroupSize; ++other) {
-    if (other == slot) continue;
-    const bool is_synced = map_.is_disk_up(group.disks[other]) && reports_.is_synced(id, other);
+    // A member that is down does not count as joining: three of them would block each other's replacement.
+    if (other == slot || !map_.is_disk_up(group.disks[other])) continue;
+    const bool is_synced = reports_.is_synced(id, other);
     synced_count += is_synced ? 1 : 0;
-    // A lost member does not count: three of them would block each other's replacement.
-    joining_count += !is_synced && group.has_backfill(other) && !map_.is_disk_lost(group.disks[other]) ? 1 : 0;
+    joining_count += !is_synced && group.has_backfill(other) ? 1 : 0;
   }
   return synced_count >= kMinSyncedCount ? joining_count < kMaxJoiningCount : can_salvage_group(id);
 }
@@ -295,18 +303,18 @@ bool SlotPlanner::exceeds_maintenance_limit(const Group& group, std::size_t slot
   return std::cmp_greater_equal(other_count, kMaxAbsentMemberCount);
 }
 
-// Redundancy comes first: a disk in an exhausted domain, in another cell or in maintenance is chosen if there is no
-// other.
+// Redundancy comes first: a disk in an exhausted domain, in another cell, in maintenance or that awaits another
+// slot is chosen if there is no other.
 std::optional<DiskId> SlotPlanner::select_destination(GroupId id, std::size_t slot) {
   const Group& group = map_.groups[id];
   const std::vector<NodeId> required_sources = list_required_sources(id);
   const std::uint16_t cell = map_.nodes[group.disks[slot].node].cell;
-  std::optional<std::tuple<bool, bool, std::size_t, Candidate>> best;
+  std::optional<std::tuple<bool, bool, std::size_t, bool, Candidate>> best;
   for (const std::optional<Candidate>& candidate : candidates_) {
     if (!candidate) continue;
     const NodeId node = std::get<DiskId>(*candidate).node;
     std::tuple rank(map_.nodes[node].cell != cell, exceeds_maintenance_limit(group, slot, node), std::size_t{0},
-                    *candidate);
+                    awaits_other_slot(group, slot, node), *candidate);
     if ((best && *best < rank) || has_other_member_on(group, slot, node) ||
         std::ranges::count(required_sources, node) > 0)
       continue;
@@ -357,17 +365,20 @@ void SlotPlanner::replace_lost_members(const std::set<DiskId>& emptied_disks) {
     }
     return unplaced_slots;
   };
-  const auto swap_destinations = [&] {
-    for (DiskLoad& load : std::views::join(loads_)) std::swap(load.accepts_slots, load.accepts_lost_slots);
-    update_candidates();
-  };
   lost_slots = place_slots(lost_slots);
   // An emptied disk keeps a slot that no other takes, and refills it.
   std::erase_if(lost_slots,
                 [&](const auto& entry) { return !map_.is_disk_lost(map_.groups[entry.first].disks[entry.second]); });
-  if (lost_slots.empty()) return;
+  if (!lost_slots.empty()) use_last_resort_destinations([&] { place_slots(lost_slots); });
+}
+
+void SlotPlanner::use_last_resort_destinations(absl::FunctionRef<void()> place_slots) {
+  const auto swap_destinations = [&] {
+    for (DiskLoad& load : std::views::join(loads_)) std::swap(load.accepts_slots, load.accepts_lost_slots);
+    update_candidates();
+  };
   swap_destinations();
-  place_slots(lost_slots);
+  place_slots();
   swap_destinations();
 }
 

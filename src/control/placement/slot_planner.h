@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <set>
 #include <tuple>
@@ -124,7 +126,8 @@ class SlotPlanner {
     double excess = 0;     // Slots above the target, plus `tie_break`.
     double tie_break = 0;  // Tiny and random.
     double background_speed = 1;
-    std::uint32_t source_count = 0;  // The disk's groups that have to rebuild a slot.
+    std::uint32_t source_count = 0;     // The disk's groups that have to rebuild a slot.
+    std::uint32_t temporary_count = 0;  // Slots that rebuild nothing, so no limit on the moves counts them.
     std::uint32_t incoming_count = 0;
     std::uint32_t outgoing_count = 0;
     bool accepts_slots = false;
@@ -154,6 +157,10 @@ class SlotPlanner {
   [[nodiscard]] bool is_epoch_full() const;
   [[nodiscard]] std::optional<std::size_t> select_temporary_slot(GroupId id,
                                                                  const std::set<NodeId>& absent_nodes) const;
+
+  // Returns false if a slot that needs a temporary member has no destination.
+  bool appoint_group_members(GroupId id, const std::set<NodeId>& absent_nodes);
+
   [[nodiscard]] bool can_return_member(GroupId id, std::size_t slot) const;
 
   [[nodiscard]] bool can_replace_member(GroupId id, std::size_t slot) const;
@@ -165,6 +172,9 @@ class SlotPlanner {
   [[nodiscard]] bool exceeds_maintenance_limit(const Group& group, std::size_t slot, NodeId destination) const;
   std::optional<std::size_t> find_misplaced_slot(const Group& group);
   std::optional<DiskId> select_destination(GroupId id, std::size_t slot);
+
+  // Calls `place_slots` while the destinations are all disks with `accepts_lost_slots`.
+  void use_last_resort_destinations(absl::FunctionRef<void()> place_slots);
 
   [[nodiscard]] bool has_space_for_slot(NodeId node) const;
   void balance_cell(DiskSet& sources, DiskSet& destinations);

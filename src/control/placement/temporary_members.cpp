@@ -5,38 +5,49 @@
 
 namespace tierq {
 
-// The slot that costs least when its member has to copy the records again. A member in maintenance is about to return.
+// The slot that costs least when its member has to copy the records again. One that has never caught up is no source
+// of a merge when it returns, and a member in maintenance is about to return.
 std::optional<std::size_t> SlotPlanner::select_temporary_slot(GroupId id, const std::set<NodeId>& absent_nodes) const {
   const Group& group = map_.groups[id];
   std::size_t absent_count = 0;
-  std::optional<std::tuple<bool, bool, bool, std::uint32_t, std::size_t>> best;
+  std::optional<std::tuple<bool, bool, bool, bool, std::uint32_t, std::size_t>> best;
   for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
     const DiskId disk = group.disks[slot];
     if (!map_.is_disk_lost(disk) && !absent_nodes.contains(disk.node)) continue;
     ++absent_count;
-    const std::tuple rank(!group.is_temporary(slot), !group.has_backfill(slot), maintenance_nodes_.contains(disk.node),
-                          loads_[disk.node][disk.index].outgoing_count, slot);
+    const std::tuple rank(has_source(map_, reports_, id, slot), !group.is_temporary(slot), !group.has_backfill(slot),
+                          maintenance_nodes_.contains(disk.node), loads_[disk.node][disk.index].outgoing_count, slot);
     if (!map_.is_disk_lost(disk) && (!best || rank < *best)) best = rank;
   }
   if (absent_count <= kMaxAbsentMemberCount || !best) return std::nullopt;
   return std::get<std::size_t>(*best);
 }
 
-void SlotPlanner::appoint_temporary_members(const std::set<NodeId>& absent_nodes) {
-  for (GroupId id = 0; id < map_.groups.size() && !absent_nodes.empty() && !is_epoch_full(); ++id) {
-    while (const std::optional<std::size_t> slot = select_temporary_slot(id, absent_nodes)) {
-      const std::optional<DiskId> destination =
-          can_replace_member(id, *slot) ? select_destination(id, *slot) : std::nullopt;
-      if (!destination) break;
-      const DiskId member = map_.groups[id].disks[*slot];
-      const bool was_temporary = map_.groups[id].is_temporary(*slot);
-      move_slot(id, *slot, *destination);
-      if (was_temporary) continue;
-      for (Backfill& backfill : editor_.edit_group(id).backfills)
-        backfill.is_absent_member |= backfill.slot == *slot && backfill.source == member;
-      transfer_excess(*destination, member);
-    }
+bool SlotPlanner::appoint_group_members(GroupId id, const std::set<NodeId>& absent_nodes) {
+  while (const std::optional<std::size_t> slot = select_temporary_slot(id, absent_nodes)) {
+    if (is_epoch_full() || !can_replace_member(id, *slot)) break;
+    const std::optional<DiskId> destination = select_destination(id, *slot);
+    if (!destination) return false;
+    const DiskId member = map_.groups[id].disks[*slot];
+    const bool was_temporary = map_.groups[id].is_temporary(*slot);
+    move_slot(id, *slot, *destination);
+    if (was_temporary) continue;
+    for (Backfill& backfill : editor_.edit_group(id).backfills)
+      backfill.is_absent_member |= backfill.slot == *slot && backfill.source == member;
+    transfer_excess(*destination, member);
   }
+  return true;
+}
+
+void SlotPlanner::appoint_temporary_members(const std::set<NodeId>& absent_nodes) {
+  std::vector<GroupId> unplaced_groups;
+  for (GroupId id = 0; id < map_.groups.size() && !absent_nodes.empty() && !is_epoch_full(); ++id) {
+    if (!appoint_group_members(id, absent_nodes)) unplaced_groups.push_back(id);
+  }
+  if (unplaced_groups.empty()) return;
+  use_last_resort_destinations([&] {
+    for (const GroupId id : unplaced_groups) appoint_group_members(id, absent_nodes);
+  });
 }
 
 // The group then has the votes of the others while the returning member catches up.

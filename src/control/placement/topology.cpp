@@ -1,6 +1,7 @@
 #include "control/placement/topology.h"
 
 #include <map>
+#include <ranges>
 
 #include "control/placement/failure_domains.h"
 
@@ -18,6 +19,13 @@ double find_level(double total, double maximum, Function get_total) {
   return maximum;
 }
 
+// Lowers `zone.max_members_per_rack` as far as the zone keeps its number of possible members.
+void minimize_rack_limit(Topology::Zone& zone) {
+  const std::size_t member_count = zone.count_possible_members();
+  zone.max_members_per_rack = 1;
+  while (zone.count_possible_members() < member_count) ++zone.max_members_per_rack;
+}
+
 // Fills the zones of `cell` with `racks`, and sets its limits.
 void arrange_racks(const ClusterMap& map, std::vector<Topology::Rack> racks, Topology::Cell& cell) {
   std::map<std::string_view, Topology::Zone> zones;
@@ -31,13 +39,22 @@ void arrange_racks(const ClusterMap& map, std::vector<Topology::Rack> racks, Top
   for (auto& [label, zone] : zones) cell.zones.push_back(std::move(zone));
   const auto count_possible_members = [&] {
     std::size_t count = 0;
-    for (const Topology::Zone& zone : cell.zones) count += cell.count_possible_members(zone);
+    for (const Topology::Zone& zone : cell.zones) count += zone.count_possible_members();
     return count;
   };
-  while (cell.max_members_per_rack < kGroupSize && count_possible_members() < kGroupSize) ++cell.max_members_per_rack;
+  while (cell.max_members_per_rack < kGroupSize && count_possible_members() < kGroupSize) {
+    ++cell.max_members_per_rack;
+    for (Topology::Zone& zone : cell.zones) zone.max_members_per_rack = cell.max_members_per_rack;
+  }
   // The zone labels of a rack's other nodes can leave too few members.
-  if (count_possible_members() >= kGroupSize) return;
-  for (Topology::Zone& zone : cell.zones) zone.max_member_count = kGroupSize;
+  const bool can_form_group = count_possible_members() >= kGroupSize;
+  for (Topology::Zone& zone : cell.zones) {
+    if (can_form_group) {
+      minimize_rack_limit(zone);
+    } else {
+      zone.max_member_count = kGroupSize;
+    }
+  }
 }
 
 }  // namespace
@@ -52,10 +69,10 @@ std::size_t count_working_disks(const NodeInfo& node) {
 
 bool is_node_eligible(const NodeInfo& node) { return !node.out && !node.draining && count_working_disks(node) > 0; }
 
-std::size_t Topology::Cell::count_possible_members(const Zone& zone) const {
+std::size_t Topology::Zone::count_possible_members() const {
   std::size_t count = 0;
-  for (const Rack& rack : zone.racks) count += std::min(rack.size(), max_members_per_rack);
-  return std::min(count, zone.max_member_count);
+  for (const Rack& rack : racks) count += std::min(rack.size(), max_members_per_rack);
+  return std::min(count, max_member_count);
 }
 
 std::vector<NodeId> Topology::Cell::list_nodes() const {
@@ -87,6 +104,12 @@ Topology::Topology(const ClusterMap& map) : map_(map), disk_weights_(compute_dis
         map, DomainLevel::kZone, [&](const NodeInfo& node) { return node.cell == cell && is_node_eligible(node); });
     arrange_racks(map, std::move(cell_racks[cell]), cells_[cell]);
   }
+  for (const NodeInfo& node : map.nodes) rack_limits_.push_back(cells_[node.cell].max_members_per_rack);
+  for (const Cell& cell : cells_) {
+    for (const Zone& zone : cell.zones) {
+      for (const NodeId node : std::views::join(zone.racks)) rack_limits_[node] = zone.max_members_per_rack;
+    }
+  }
 }
 
 std::size_t Topology::count_excess_members(const Group& group, std::size_t slot, NodeId node) const {
@@ -100,11 +123,13 @@ std::size_t Topology::count_excess_members(const Group& group, std::size_t slot,
   };
   const std::size_t zone_excess =
       cell.has_zone_limit && !map_.nodes[node].zone.empty() ? count_excess(zone_indexes_, kMaxDomainMemberCount) : 0;
-  return (zone_excess * kGroupSize) + count_excess(rack_indexes_, cell.max_members_per_rack);
+  return (zone_excess * kGroupSize) + count_excess(rack_indexes_, rack_limits_[node]);
 }
 
 void Topology::compute_disk_targets(const Cell& cell, double group_count, std::vector<double>& targets) const {
-  const double rack_limit = group_count * static_cast<double>(cell.max_members_per_rack);
+  const auto get_rack_limit = [&](const Zone& zone) {
+    return group_count * static_cast<double>(zone.max_members_per_rack);
+  };
   const auto get_zone_limit = [&](const Zone& zone) {
     return group_count * static_cast<double>(zone.max_member_count);
   };
@@ -115,7 +140,7 @@ void Topology::compute_disk_targets(const Cell& cell, double group_count, std::v
   };
   const auto get_zone_total = [&](const Zone& zone, double level) {
     double total = 0;
-    for (const Rack& rack : zone.racks) total += std::min(rack_limit, get_rack_total(rack, level));
+    for (const Rack& rack : zone.racks) total += std::min(get_rack_limit(zone), get_rack_total(rack, level));
     return total;
   };
   double max_level = group_count;  // At which every node has a slot of every group.
@@ -132,7 +157,7 @@ void Topology::compute_disk_targets(const Cell& cell, double group_count, std::v
             : find_level(get_zone_limit(zone), cell_level, [&](double level) { return get_zone_total(zone, level); });
     for (const Rack& rack : zone.racks) {
       const double rack_level =
-          find_level(rack_limit, zone_level, [&](double level) { return get_rack_total(rack, level); });
+          find_level(get_rack_limit(zone), zone_level, [&](double level) { return get_rack_total(rack, level); });
       for (const NodeId node : rack) targets[node] = std::min(rack_level, group_count / node_weights_[node]);
     }
   }

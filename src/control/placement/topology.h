@@ -22,14 +22,17 @@ class Topology {
 
   // The racks without a zone label form one zone without a limit, and so do all racks of a cell that has too few zones.
   struct Zone {
+    // The members that the zone can give a group.
+    [[nodiscard]] std::size_t count_possible_members() const;
+
     std::vector<Rack> racks;
     std::size_t max_member_count = kGroupSize;
+
+    // The lowest limit under which the zone gives a group as many members as under the limit of its cell.
+    std::size_t max_members_per_rack = 1;
   };
 
   struct Cell {
-    // The members that `zone` can give a group.
-    [[nodiscard]] std::size_t count_possible_members(const Zone& zone) const;
-
     [[nodiscard]] std::vector<NodeId> list_nodes() const;  // By zone and rack.
 
     std::vector<Zone> zones;
@@ -65,6 +68,7 @@ class Topology {
   std::vector<Cell> cells_;
   std::vector<std::size_t> rack_indexes_;  // By node. Equal for two nodes exactly if they have the same label.
   std::vector<std::size_t> zone_indexes_;  // The same.
+  std::vector<std::size_t> rack_limits_;   // By node: that of its zone, or of its cell if the node is not eligible.
   DiskValues disk_weights_;
   std::vector<double> node_weights_;
 };

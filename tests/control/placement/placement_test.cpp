@@ -2,7 +2,9 @@
 
 #include "base/codec.h"
 #include "control/placement/group_creation.h"
+#include "control/placement/group_quorum.h"
 #include "control/placement/map_checks.h"
+#include "control/placement/quorums.h"
 #include "control/placement/slot_planner.h"
 
 namespace tierq {
@@ -400,6 +402,108 @@ TEST_F(PlacementTest, ReplacesTwoOfThreeMembersThatAreLostBeforeTheyAreComplete)
   plan_epoch();
   EXPECT_EQ(std::ranges::count_if(get_map().groups[0].disks, [&](DiskId disk) { return get_map().is_disk_lost(disk); }),
             1);
+}
+
+TEST_F(PlacementTest, AZoneWithOneRackDoesNotRaiseTheRackLimitOfTheOthers) {
+  add_nodes(20, 1, 5);
+  assign_zones([](NodeId id) { return id % 5 / 2; });
+  create_map();
+  add_nodes(2, 1);
+  for (const NodeId id : {20, 21}) {
+    editor_.edit_node(id).rack = "rack0";
+    editor_.edit_node(id).zone = "0";
+  }
+  EXPECT_GT(run_moves(), 0);
+  for (const Group& group : get_map().groups) {
+    std::map<std::string, int> counts;
+    for (const DiskId disk : group.disks) ++counts[get_map().nodes[disk.node].rack];
+    for (const auto& [rack, count] : counts) ASSERT_LE(count, rack == "rack4" ? 3 : 2) << rack;
+  }
+}
+
+// The nodes of zone `z` are those with `id % 3 == z`. Members vote at once, and never rebuild a shard.
+class TemporaryMemberTest : public PlacementTest {
+ protected:
+  void create_zones(int node_count) {
+    add_nodes(node_count, 1);
+    assign_zones([](NodeId id) { return id % 3; });
+    create_map();
+    are_targets_synced_ = true;
+  }
+
+  void set_zone_up(int zone, bool is_up) {
+    for (std::size_t id = zone; id < get_map().nodes.size(); id += 3)
+      editor_.edit_node(static_cast<NodeId>(id)).up = is_up;
+  }
+
+  void plan_temporary_members() {
+    std::set<NodeId> absent_nodes;
+    for (std::size_t id = 0; id < get_map().nodes.size(); ++id) {
+      if (!get_map().nodes[id].up) absent_nodes.insert(static_cast<NodeId>(id));
+    }
+    SlotPlanner planner(editor_, *this, kMaxMovesPerDisk, random_);
+    planner.release_temporary_members();
+    planner.appoint_temporary_members(absent_nodes);
+    editor_.take_delta();
+  }
+
+  // Plans epochs, and finishes the moves that each has started.
+  void return_slots() {
+    for (int round = 0; round < 100; ++round) {
+      plan_temporary_members();
+      for (GroupId id = 0; id < get_map().groups.size(); ++id) {
+        const Group group = get_map().groups[id];
+        std::erase_if(editor_.edit_group(id).backfills,
+                      [&](const Backfill& backfill) { return !group.is_temporary(backfill.slot); });
+      }
+    }
+  }
+
+  [[nodiscard]] std::size_t count_writable_groups() const {
+    return count_groups_with_quorum(get_map(), kCommitQuorum, [&](NodeId node) { return get_map().nodes[node].up; });
+  }
+};
+
+TEST_F(TemporaryMemberTest, EverySlotReturnsAfterTheOutagesOfTwoZones) {
+  create_zones(18);
+  const std::vector<Group> groups = get_map().groups;
+  for (const int zone : {0, 1}) {
+    set_zone_up(zone, false);
+    plan_temporary_members();
+    EXPECT_EQ(count_writable_groups(), groups.size());
+    set_zone_up(zone, true);
+  }
+  return_slots();
+  for (GroupId id = 0; id < groups.size(); ++id) ASSERT_EQ(get_map().groups[id].disks, groups[id].disks) << id;
+}
+
+TEST_F(TemporaryMemberTest, ADrainedNodeIsTheLastChoice) {
+  create_zones(12);
+  for (const NodeId id : {1, 2}) editor_.edit_node(id).draining = true;
+  run_moves();
+  ASSERT_EQ(count_slots_on_node(get_map(), 1) + count_slots_on_node(get_map(), 2), 0);
+  const ClusterMap drained_map = get_map();
+  set_zone_up(0, false);
+  plan_temporary_members();
+  EXPECT_EQ(count_writable_groups(), get_map().groups.size());
+
+  editor_ = MapEditor(drained_map);
+  editor_.edit_node(2).draining = false;
+  set_zone_up(0, false);
+  plan_temporary_members();
+  EXPECT_EQ(count_writable_groups(), get_map().groups.size());
+  EXPECT_EQ(count_slots_on_node(get_map(), 1), 0);
+}
+
+TEST_F(TemporaryMemberTest, ReplacesOneOfThreeAbsentMembersThatWereRebuilding) {
+  create_zones(12);
+  const Group group = get_map().groups[0];
+  for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
+    if (group.disks[slot].node % 3 == 0) editor_.assign_slot(0, slot, group.disks[slot]);
+  }
+  set_zone_up(0, false);
+  plan_temporary_members();
+  EXPECT_EQ(count_writable_groups(), get_map().groups.size());
 }
 
 TEST_F(PlacementTest, KeepsEveryMigrationSourceOfASlot) {

@@ -68,7 +68,6 @@ class FailureDomainTest(TmpfsTest):
         if not wait_until(lambda: not list_failures(), timeout):
             self.assert_no_failures(list_failures())
 
-    @expect_failure
     def test_temporary_slots_return_after_outages_of_two_zones(self):
         cluster = self.start_zones("aaaaaabbbbbbcccccc", disk={"io_time": "5ms"},
                                    controller={"groups_per_disk": 100, "max_moves_per_disk": 4})
@@ -93,7 +92,6 @@ class FailureDomainTest(TmpfsTest):
             progress = get_progress()
             self.assertTrue(wait_until(lambda: get_progress() != progress or cluster.is_healthy(), 45), progress)
 
-    @expect_failure
     def test_writes_resume_beside_drained_nodes(self):
         cluster = self.start_zones("aaaabbbbcccc")
         for node_id in [0, 4, 8]:
@@ -101,7 +99,6 @@ class FailureDomainTest(TmpfsTest):
         cluster.wait_until_healthy()
         self.assert_writes_resume([8, 9, 10, 11])
 
-    @expect_failure
     def test_writes_resume_after_the_loss_of_rebuilding_members(self):
         cluster = self.start_zones("aaaabbbbccc", disk={"io_time": "10ms"},
                                    controller={"groups_per_disk": 2, "out_timeout": "2s"})
@@ -119,7 +116,6 @@ class FailureDomainTest(TmpfsTest):
         self.client.require_success("PUT", "/bucket/probe", bytes(STRIPED_SIZE))
         self.assert_writes_resume([11, 12, 13])
 
-    @expect_failure
     def test_the_loss_of_one_of_five_racks_interrupts_no_write(self):
         racks = [rack for rack in ["a1", "a2", "b1", "b2", "c1"] for _ in range(4)]
         cluster = self.start_zones([rack[0] for rack in racks], racks, controller={"groups_per_disk": 50})
