@@ -50,6 +50,9 @@ class FairQueue {
     // `overdraft_tokens`, which pace its use.
     double credit = 0;
 
+    // The releases of expiring requests that `reserved_tokens` have not paid for. Mostly idle time repays them.
+    double advance = 0;
+
     // What a server at the guaranteed rate would still have to do of the releases. The owner lowers it to the cost in
     // flight, so service that came early does not delay later deadlines.
     double ideal_backlog = 0;
@@ -79,6 +82,12 @@ class FairQueue {
 
   // When `overdraft_tokens` or `credit` pays for the next release. `kNever` if neither does, or the queue is long.
   [[nodiscard]] TimePoint get_overdraft_time(const Account& account) const;
+
+  // How much may be released ahead of the tenant's rate, because it would otherwise expire.
+  [[nodiscard]] double get_free_advance(const Account& account) const;
+
+  // Call before `charge_service` for such a release.
+  static void charge_advance(Account& account, Cost price);
 
   // Whether releasing `price` now, beyond the limit's pace if necessary, leaves every later window the limit share for
   // the reservation.

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <optional>
+#include <utility>
+
 #include "tierq/qos/client_timeout_estimator.h"
 #include "tierq/qos/client_window.h"
 
@@ -29,6 +32,10 @@ class OperationQueue {
   // Returns the operation to release next, which stays queued. One that expires by `min_expiry` could not finish.
   // Requires a queue that is not empty.
   Operation& select_operation(bool is_limited, TimePoint min_expiry, TimePoint now);
+
+  // The earliest expiry among the next operations to release, and that of the last one. Yields no value if none expires
+  // after `min_expiry`, or if the queue does not release its operations in order of arrival.
+  std::optional<std::pair<TimePoint, TimePoint>> find_expiry_range(TimePoint min_expiry, TimePoint now);
 
   // Reports that `operation` ends while it is queued: its client has cancelled it, or else it has expired.
   void record_failure(const Operation& operation, bool is_cancelled, TimePoint now);

@@ -60,6 +60,9 @@ class Sequencer {
 
     [[nodiscard]] bool needs_grant() const;
     [[nodiscard]] Cost get_next_price() const;  // An estimate.
+
+    // The latest time for the next grant that lets its request finish, or `kNever` without `FlowReport::slack`.
+    [[nodiscard]] TimePoint estimate_expiry() const;
   };
 
   struct Release {
@@ -77,6 +80,7 @@ class Sequencer {
     std::vector<Flow*> flows;
     LinkedList<Flow> queue;
     std::size_t active_flow_count = 0;
+    std::int64_t waiting_count = 0;
     bool may_raise_shares = false;
     TimePoint scan_time = TimePoint::min();  // When `flows` are next counted.
     Cost in_flight{};                        // With the grants on the way.
@@ -92,6 +96,11 @@ class Sequencer {
     TimePoint early_finish_time = TimePoint::min();
     TimePoint early_charge_end = TimePoint::min();
     bool is_forced_early = false;  // `forced_time` is for such a request.
+
+    TimePoint last_expiry = TimePoint::min();  // The latest of its flows' `WaitingSlack::last`.
+    Duration arrival_slack{};                  // What that request had when it was first reported.
+    Flow* expiring_flow = nullptr;             // The one in `queue` that expires first, if the queue can still finish.
+    TimePoint expiring_time = kNever;          // When that flow is released ahead of the tenant's rate.
 
     // Of the last window.
     std::deque<Release> releases;
@@ -115,6 +124,7 @@ class Sequencer {
     std::uint64_t sequence = 0;
     TimePoint expiry;
     bool is_heard = false;
+    std::int64_t waiting_count = 0;
     double in_flight = 0;
     double mean_in_flight = 0;
     ReceiptTotals receipts;
@@ -129,6 +139,7 @@ class Sequencer {
   void set_heard(Session& session, bool is_heard, TimePoint now);
   void close_session(Session& session, TimePoint now);
 
+  void add_waiting_count(Flow& flow, std::int64_t count);
   void settle_grants(Flow& flow, double fraction, Service service);
   void update_flow(Flow& flow);
   void update_tenant(Tenant& tenant, TimePoint now) const;
@@ -139,6 +150,8 @@ class Sequencer {
   [[nodiscard]] Duration get_lead_time() const;
   void find_short_window(Tenant& tenant) const;
   void find_expiring_request(Tenant& tenant) const;
+  void find_expiring_flow(Tenant& tenant) const;
+  static Flow& select_flow(Tenant& tenant);
   void schedule_tenant(Tenant& tenant);
   void grant_request(Flow& flow, Cost price, bool is_reserved);
   void release_requests(const Backlog& others, TimePoint now);
@@ -165,9 +178,10 @@ class Sequencer {
   std::map<TenantId, Tenant> tenants_;
   TagHeap<Tenant, &Tenant::class_timer_index> class_timers_;
   std::size_t heard_count_ = 0;
-  double in_flight_ = 0;      // Of the heard sessions.
-  double granted_price_ = 0;  // Of their grants on the way.
-  double active_weight_ = 0;  // Of the tenants that have an active flow.
+  std::int64_t waiting_count_ = 0;  // A client that is paused keeps its requests, so unheard sessions count too.
+  double in_flight_ = 0;            // Of the heard sessions.
+  double granted_price_ = 0;        // Of their grants on the way.
+  double active_weight_ = 0;        // Of the tenants that have an active flow.
 
   // Releases on credit precede spare work and repair at the disks, so they must fit into the part of the capacity that
   // can be reserved. This bucket fills at this sequencer's part of that, and all reserved releases drain it.

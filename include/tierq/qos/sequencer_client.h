@@ -82,6 +82,12 @@ class SequencerClient {
   [[nodiscard]] const Backlog& get_backlog() const { return backlog_; }
   [[nodiscard]] std::size_t get_queued_count() const { return queued_count_; }
 
+  // As `SequencerReply::excess_waiting_count`. Zero once a silence has outlasted the sequencer's memory of the client.
+  [[nodiscard]] std::int32_t get_excess_queued_count() const { return excess_queued_count_; }
+
+  // Has the next reply update the tenant's `FlowStatus`.
+  void refresh_flow_status(TenantId tenant);
+
   struct QueueStatus {
     std::size_t queued_count = 0;
     Cost queued_price{};
@@ -98,6 +104,7 @@ class SequencerClient {
     bool is_under_limit = true;
     bool is_at_limit = false;    // The limit itself delays the tenant, and not only a queue that exceeds its tokens.
     bool is_backlogged = false;  // Of the tenant, over all clients.
+    std::uint32_t tenant_queued_count = 0;  // The same.
   };
   [[nodiscard]] const FlowStatus& get_flow_status(TenantId tenant) const { return flows_.at(tenant).status; }
 
@@ -168,6 +175,7 @@ class SequencerClient {
   [[nodiscard]] Duration get_required_time(const Flow& flow, bool is_reserved) const;
   [[nodiscard]] bool needs_more_time(const Flow& flow, const Operation& operation, TimePoint now) const;
   [[nodiscard]] Operation& select_operation(Flow& flow, ClassIndex index, bool is_reserved, TimePoint now) const;
+  [[nodiscard]] std::optional<WaitingSlack> find_slack(Flow& flow, TimePoint now) const;
   void remove_queued(Flow& flow, Operation& operation);
   [[nodiscard]] bool has_priority(const Flow& flow, const Operation& operation) const;
   [[nodiscard]] Duration get_deadline(const Flow& flow, const Operation& operation, bool is_reserved,
@@ -207,6 +215,7 @@ class SequencerClient {
   std::vector<Operation*> granted_;                       // In reverse order.
   TagHeap<Flow, &Flow::class_timer_index> class_timers_;  // Only while the sequencer is silent.
   std::size_t queued_count_ = 0;
+  std::int32_t excess_queued_count_ = 0;
 
   std::uint64_t session_start_ = 1;
   std::uint64_t sequence_ = 0;

@@ -55,6 +55,12 @@ struct ClassGrant {
   bool is_at_limit = false;
 };
 
+// How much longer a flow's requests can wait for their releases and still finish.
+struct WaitingSlack {
+  Duration next{};  // The least among the requests that the next few grants release.
+  Duration last{};  // Of the newest request.
+};
+
 struct FlowReport {
   TenantId tenant = 0;
   std::uint16_t waiting_count = 0;
@@ -69,7 +75,8 @@ struct FlowReport {
   std::optional<float> active_share;
   Cost first_waiting_price{};                     // Zero if unknown.
   std::optional<Duration> first_waiting_timeout;  // Until that request's client gives up, if within a window.
-  std::vector<ClassReport> classes;  // By `ClassIndex`. Empty if all its requests are of the default class.
+  std::vector<ClassReport> classes;   // By `ClassIndex`. Empty if all its requests are of the default class.
+  std::optional<WaitingSlack> slack;  // Only if its next request is about to expire.
 };
 
 struct FlowGrant {
@@ -90,6 +97,7 @@ struct FlowGrant {
   std::optional<Duration> deadline;
 
   std::vector<ClassGrant> classes;  // As in `FlowReport`.
+  std::uint32_t waiting_count = 0;  // Of the tenant, over all clients.
 };
 
 // The tenants that wait for the virtual time of one or more sequencers.
@@ -153,6 +161,10 @@ struct SequencerReply {
   std::optional<double> virtual_rate;  // Virtual time per nanosecond, if the window has lately been full.
   std::vector<FlowGrant> flows;
   bool lacks_clients = false;  // The sequencer grants only the shares of the clients that it hears.
+
+  // The client's waiting requests less the clients' mean. Added to equal parts of a bound, it leaves each client an
+  // equal part of the free space.
+  std::int32_t excess_waiting_count = 0;
 };
 
 // A client's demand for a tenant is the part of the reservation that it could use, in units of 1 / `kFullDemand`.

@@ -14,6 +14,10 @@ constexpr int kOverdraftRequestCount = 4;
 // A tenant keeps this much of its unused reservation as credit.
 constexpr Duration kMaxCreditTime = std::chrono::seconds(5);
 
+// A request is given up this many latency allowances before its client's timeout, at most: for its I/O, its commit and
+// its reply.
+constexpr int kAdvanceAllowanceCount = 4;
+
 // While a tier is shed, a backlogged tenant stays entitled to up to this much of the reservation that it has lacked.
 // The capacity that higher tiers leave varies, and its peaks must make up for its troughs before any goes by weight.
 constexpr Duration kMaxShedTime = std::chrono::seconds(2);
@@ -34,6 +38,12 @@ double get_rounding_rate(const FairQueue::Account& account) {
   return account.rates.reservation > Rate{}
              ? kRoundingRequestCount * to_double(account.largest_price) / to_double(kPromiseWindow)
              : 0;
+}
+
+// One request, and half of the margin of one window.
+double get_max_deficit(const FairQueue::Account& account) {
+  return to_double(account.largest_price) +
+         (FairQueue::get_entitled_rate(account) * to_double(kPromiseWindow) * kReservationMargin / 2);
 }
 
 double get_weight(const FairQueue::Account& account) { return clamp_weight(account.rates.weight * account.share); }
@@ -90,6 +100,23 @@ TimePoint FairQueue::get_overdraft_time(const Account& account) const {
   return get_refill_time(account, account.overdraft_tokens, get_guaranteed_rate(account) + credit_rate);
 }
 
+// An advance beyond a quarter of the burst allowance would wait for the limit's claims, at once or a window later.
+double FairQueue::get_free_advance(const Account& account) const {
+  const double max_advance =
+      get_guaranteed_rate(account) * to_double(kAdvanceAllowanceCount * get_latency_allowance(unit_cost_));
+  const double advance =
+      std::clamp(max_advance + (2 * to_double(account.largest_price)) - account.advance, 0.0, max_advance);
+  if (account.rates.limit == Rate{}) return advance;
+  return can_burst(account, Cost{})
+             ? std::clamp(account.limit_tokens + (to_double(account.rates.burst) / 2), 0.0, advance)
+             : 0;
+}
+
+void FairQueue::charge_advance(Account& account, Cost price) {
+  account.advance +=
+      std::clamp(to_double(price) - account.reserved_tokens - get_max_deficit(account), 0.0, to_double(price));
+}
+
 // Half of what a window's limit exceeds its reservation by is for bursts, and the rest for rounding and latency.
 bool FairQueue::can_burst(const Account& account, Cost price) {
   const double slack = to_disk_count(account.rates.limit) - to_disk_count(account.rates.reservation);
@@ -123,6 +150,8 @@ void FairQueue::update_account(Account& account, TimePoint now) const {
   account.credit = std::min(account.credit, get_max_credit(account));
   add_tokens(account.overdraft_tokens, get_credit_rate(account) * elapsed, std::min(max_overdraft, account.credit));
   account.ideal_backlog = std::max(0.0, account.ideal_backlog - (guaranteed_rate * elapsed));
+  const double repayment_rate = account.waiting_price == Cost{} ? rate : kReservationMargin * rate;
+  account.advance = std::max(0.0, account.advance - (repayment_rate * elapsed));
   account.limit_tokens =
       std::min(account.limit_tokens + (get_limit_rate(account) * elapsed), get_max_limit_tokens(account));
 }
@@ -130,8 +159,7 @@ void FairQueue::update_account(Account& account, TimePoint now) const {
 void FairQueue::charge_service(Account& account, Cost service, Cost reserved_service) {
   const double price = to_double(account.largest_price);
   const double rate = get_entitled_rate(account);
-  // Half of the margin of one window.
-  const double max_deficit = price + (rate * to_double(kPromiseWindow) * kReservationMargin / 2);
+  const double max_deficit = get_max_deficit(account);
   account.balance -= to_double(service);
   account.ideal_backlog = std::max(0.0, account.ideal_backlog + to_double(service));
   if (const double debt = -account.balance - price - max_deficit; debt > 0) {

@@ -16,6 +16,7 @@ constexpr int kTransferShare = 4;
 constexpr int kMaxWaitDivisor = 4;
 
 constexpr int kMaxSearchCount = 64;
+constexpr int kMaxExpirySearchCount = 8;
 constexpr int kMaxExactPriceSearchCount = 1024;
 
 bool is_begun(const Operation& operation) { return operation.is_continuation && !operation.is_transfer_start; }
@@ -115,6 +116,18 @@ Operation& OperationQueue::select_arrival(ArrivalList& list, bool is_limited, Ti
     if (operation->expiry > newest->expiry) newest = operation;
   }
   return *newest;
+}
+
+std::optional<std::pair<TimePoint, TimePoint>> OperationQueue::find_expiry_range(TimePoint min_expiry, TimePoint now) {
+  if (get_first() == nullptr || get_first()->is_continuation || is_overloaded(now)) return std::nullopt;
+  // A write expires before the reads that arrived just ahead of it.
+  TimePoint expiry = kNever;
+  const Operation* operation = &select_arrival(others_, /*is_limited=*/false, min_expiry, now);
+  for (int count = 0; count < kMaxExpirySearchCount && operation != nullptr; ++count, operation = operation->next) {
+    if (operation->expiry > min_expiry) expiry = std::min(expiry, operation->expiry);
+  }
+  if (expiry == kNever) return std::nullopt;
+  return std::pair(expiry, std::max(expiry, others_.operations.get_last()->expiry));
 }
 
 // The earliest time at which the client of a queued continuation leaves.

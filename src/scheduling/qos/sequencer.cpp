@@ -15,6 +15,12 @@ constexpr int kMaxLateRequestCount = 3;
 // While all clients are heard, a tenant's flows are scanned at about this many per 100 ms.
 constexpr std::size_t kScannedFlowCount = 128;
 
+// The search for the flow that expires first covers this many of a tenant's waiting flows.
+constexpr int kMaxSearchedFlowCount = 32;
+
+// The time that a request needs after its release is at most this part of the time that it can wait for it.
+constexpr double kMaxLeadFraction = 0.4;
+
 bool is_in_range(double value, double max = 1e24) { return value >= 0 && value <= max; }
 bool is_in_range(Duration value, double max = 1e15) { return is_in_range(to_double(value), max); }
 bool is_in_range(Rate value) { return is_in_range(Duration(value.nanoseconds_per_second)); }
@@ -41,6 +47,7 @@ bool is_valid(const FlowReport& flow) {
       return false;
     }
   }
+  if (flow.slack && (!is_in_range(flow.slack->next) || !is_in_range(flow.slack->last))) return false;
   return is_in_range(flow.mean_waiting_price, 1e12) && is_in_range(flow.largest_price, 1e12) &&
          is_in_range(flow.active_share.value_or(0), 1) &&
          is_in_range(flow.first_waiting_timeout.value_or(Duration{})) && is_in_range(flow.first_waiting_price, 1e12) &&
@@ -72,6 +79,14 @@ bool Sequencer::Flow::needs_grant() const {
 Cost Sequencer::Flow::get_next_price() const {
   const bool is_known = granted.total == report.received.total && report.first_waiting_price > Cost{};
   return is_known ? report.first_waiting_price : report.mean_waiting_price;
+}
+
+TimePoint Sequencer::Flow::estimate_expiry() const {
+  if (!report.slack) return kNever;
+  const double position = static_cast<double>(granted.total - report.received.total) /
+                          std::max(static_cast<double>(report.waiting_count) - 1, 1.0);
+  return report_time + report.slack->next +
+         std::chrono::duration_cast<Duration>(std::min(position, 1.0) * (report.slack->last - report.slack->next));
 }
 
 std::optional<SequencerReply> Sequencer::process_report(const SequencerReport& report, TimePoint now) {
@@ -145,6 +160,7 @@ void Sequencer::close_session(Session& session, TimePoint now) {
   set_heard(session, false, now);
   for (Flow* flow : session.flow_list) {
     flow->tenant->waiting_price -= flow->report.mean_waiting_price * flow->report.waiting_count;
+    add_waiting_count(*flow, -flow->report.waiting_count);
     std::erase(flow->tenant->flows, flow);
   }
 }
@@ -251,13 +267,25 @@ void Sequencer::accept_flow(Session& session, const FlowReport& report, TimePoin
       {report.service.total - flow.report.service.total, report.service.reserved - flow.report.service.reserved});
   tenant.waiting_price +=
       (report.mean_waiting_price * report.waiting_count) - (flow.report.mean_waiting_price * flow.report.waiting_count);
+  add_waiting_count(flow, report.waiting_count - flow.report.waiting_count);
   tenant.in_flight += report.in_flight - flow.report.in_flight;
   tenant.ideal_backlog = std::min(tenant.ideal_backlog, to_double(tenant.in_flight));
+  // The expiry of one request varies between reports by their delays.
+  if (report.slack && now + report.slack->last > tenant.last_expiry + (get_latency_allowance(Duration{}) / 10)) {
+    tenant.last_expiry = now + report.slack->last;
+    tenant.arrival_slack = report.slack->last;
+  }
   flow.report = report;
   flow.report.policy.reset();
   flow.sent_sequence = 0;
   if (!std::exchange(flow.is_pending, true)) session.pending.push_back(&flow);
   update_flow(flow);
+}
+
+void Sequencer::add_waiting_count(Flow& flow, std::int64_t count) {
+  flow.tenant->waiting_count += count;
+  flow.session->waiting_count += count;
+  waiting_count_ += count;
 }
 
 // Charges `service` instead of `fraction` of the flow's grants on the way.
@@ -373,6 +401,48 @@ void Sequencer::find_expiring_request(Tenant& tenant) const {
   tenant.is_forced_early = true;
 }
 
+// A server with one queue and no latency would finish all requests of a queue that the rate works off by its last
+// expiry. Here they wait at several clients and need time after their releases, so the one that expires first goes
+// first, and may overdraw the rate. A longer queue loses requests in any order.
+void Sequencer::find_expiring_flow(Tenant& tenant) const {
+  if (tenant.last_expiry <= tenant.time) return;
+  double rate = queue_.get_guaranteed_rate(tenant);
+  if (!tenant.releases.empty()) {
+    const Duration duration = std::max(tenant.time - tenant.releases.front().time, kRefreshInterval);
+    rate = std::max(rate, to_double(tenant.release_sum) / to_double(duration));
+  }
+  if (tenant.rates.limit > Rate{}) rate = std::min(rate, to_disk_count(tenant.rates.limit));
+  const double free_advance =
+      std::min(queue_.get_free_advance(tenant), rate * kMaxLeadFraction * to_double(tenant.arrival_slack));
+  if (to_double(tenant.waiting_price) > (rate * to_double(tenant.last_expiry - tenant.time)) + free_advance) return;
+
+  TimePoint expiry = kNever;
+  Flow* flow = tenant.queue.get_first();
+  for (int count = 0; count < kMaxSearchedFlowCount && flow != nullptr; ++count, flow = flow->next) {
+    if (const TimePoint flow_expiry = flow->estimate_expiry(); flow_expiry < expiry) {
+      expiry = flow_expiry;
+      tenant.expiring_flow = flow;
+    }
+  }
+  // A single request is left to `find_expiring_request`.
+  if (expiry == kNever || free_advance <= 0 || tenant.waiting_count <= 1) return;
+  tenant.expiring_time = expiry - (get_latency_allowance(unit_cost_) / 2);
+  tenant.forced_time = std::min(tenant.forced_time, tenant.expiring_time);
+}
+
+// Flows take turns. Those whose requests are about to expire pool their turns, so they delay no other flow.
+Sequencer::Flow& Sequencer::select_flow(Tenant& tenant) {
+  Flow& first = *tenant.queue.get_first();
+  if (tenant.expiring_time <= tenant.time) {
+    FairQueue::charge_advance(tenant, tenant.expiring_flow->report.mean_waiting_price);
+    return *tenant.expiring_flow;
+  }
+  if (tenant.expiring_flow == nullptr || !first.report.slack) return first;
+  tenant.queue.erase(first);
+  tenant.queue.push_back(first);
+  return *tenant.expiring_flow;
+}
+
 Duration Sequencer::get_lead_time() const {
   return std::min(2 * get_latency_allowance(unit_cost_), kPromiseWindow / 8);
 }
@@ -392,6 +462,9 @@ void Sequencer::schedule_tenant(Tenant& tenant) {
   tenant.forced_time = tenant.due_time;
   tenant.is_forced_early = false;
   if (is_backlogged) find_expiring_request(tenant);
+  tenant.expiring_flow = nullptr;
+  tenant.expiring_time = kNever;
+  if (is_backlogged && !tenant.classes) find_expiring_flow(tenant);
 
   // A client asks although the tenant is under its reservation if its own part of the overdraft has run out. After a
   // stall, all tenants would spend their overdrafts on top of a full window.
@@ -503,7 +576,7 @@ void Sequencer::release_requests(const Backlog& others, TimePoint now) {
       grant_class_request(tenant, plan_classes(tenant), is_reserved);
       release_early_requests(now);
     } else {
-      Flow& flow = *tenant.queue.get_first();
+      Flow& flow = select_flow(tenant);
       grant_request(flow, std::max(flow.report.mean_waiting_price, unit_cost_ / 2), is_reserved);
     }
   }
@@ -527,7 +600,8 @@ FlowGrant Sequencer::make_grant(Flow& flow, TimePoint now) {
           .limit_tokens = tenant.limit_tokens > 0 ? std::max(get_overdraft(tenant.limit_tokens), 0.0F) : -1,
           .ideal_backlog = static_cast<float>(tenant.ideal_backlog - to_double(flow.granted_service.total)),
           .deadline = flow.due_time == kNever ? std::nullopt : std::optional(flow.due_time - now),
-          .classes = tenant.classes ? make_class_grants(flow) : std::vector<ClassGrant>()};
+          .classes = tenant.classes ? make_class_grants(flow) : std::vector<ClassGrant>(),
+          .waiting_count = static_cast<std::uint32_t>(tenant.waiting_count)};
 }
 
 SequencerReply Sequencer::make_reply(Session& session, const SequencerReport& report, TimePoint now) {
@@ -538,6 +612,9 @@ SequencerReply Sequencer::make_reply(Session& session, const SequencerReport& re
   const double client_window = session.mean_in_flight + (room / client_count);
   const TimePoint wakeup_time = std::min({queue_.get_wakeup_time(), tenant_update_time_,
                                           class_timers_.empty() ? kNever : to_time(class_timers_.get_first_tag())});
+  // The clients without a session keep their parts of the bound.
+  const std::int64_t mean_waiting_count =
+      waiting_count_ / std::clamp<std::int64_t>(cluster_.client_count, 1, std::ssize(sessions_));
   SequencerReply reply{.sequence = report.sequence,
                        .is_congested = now < congestion_end_,
                        .window = Cost(static_cast<std::int64_t>(std::clamp(client_window, 1.0, 1e15))),
@@ -547,7 +624,8 @@ SequencerReply Sequencer::make_reply(Session& session, const SequencerReport& re
                                    .virtual_time = queue_.get_virtual_time() + virtual_offset_,
                                    .next_virtual_time = queue_.get_next_virtual_time() + virtual_offset_},
                        .virtual_rate = virtual_rate_,
-                       .lacks_clients = !owns_all_shares_};
+                       .lacks_clients = !owns_all_shares_,
+                       .excess_waiting_count = static_cast<std::int32_t>(session.waiting_count - mean_waiting_count)};
   reply.flows.reserve(session.pending.size());
   for (Flow* flow : session.pending) {
     if (flow->sent_sequence == 0) {

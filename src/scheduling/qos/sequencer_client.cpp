@@ -14,6 +14,9 @@ constexpr Duration kActivityDuration = std::chrono::milliseconds(500);
 // No counts arrive while a client that has ended still counts as live. The last ones stay valid through that time.
 constexpr Duration kActiveShareLifetime = std::chrono::seconds(2);
 
+// A request that can wait longer is reported again before it expires.
+constexpr Duration kMaxReportedSlack = kRefreshInterval * 5 / 4;
+
 // Prices may exceed their estimates by this part of the limit, and by one burst.
 constexpr double kUnderestimateFraction = 0.25;
 
@@ -74,6 +77,10 @@ void SequencerClient::record_change(Flow& flow) {
   flow.sent_sequence = 0;
   if (!std::exchange(flow.is_changed, true)) changed_.push_back(&flow);
   if (flow.is_backlogged || is_silent_) schedule_fallback(flow);
+}
+
+void SequencerClient::refresh_flow_status(TenantId tenant) {
+  if (Flow& flow = flows_.at(tenant); flow.is_opened && !flow.is_changed) record_change(flow);
 }
 
 bool SequencerClient::is_active(const Flow& flow, TimePoint now) {
@@ -224,6 +231,16 @@ bool SequencerClient::needs_more_time(const Flow& flow, const Operation& operati
 Operation& SequencerClient::select_operation(Flow& flow, ClassIndex index, bool is_reserved, TimePoint now) const {
   return flow.get_queue(index).select_operation(flow.rates.limit > Rate{}, now + get_required_time(flow, is_reserved),
                                                 now);
+}
+
+// The owner of an operation gives it up one latency allowance before its expiry.
+std::optional<WaitingSlack> SequencerClient::find_slack(Flow& flow, TimePoint now) const {
+  const Duration required_time = get_required_time(flow, /*is_reserved=*/true);
+  const auto range = flow.queue.find_expiry_range(now + required_time, now);
+  const TimePoint min_expiry = now + std::max(required_time, get_latency_allowance(unit_cost_));
+  if (!range || range->first > min_expiry + kMaxReportedSlack) return std::nullopt;
+  const auto get_slack = [&](TimePoint expiry) { return std::clamp(expiry - min_expiry, Duration{}, kPromiseWindow); };
+  return WaitingSlack{.next = get_slack(range->first), .last = get_slack(range->second)};
 }
 
 void SequencerClient::remove_queued(Flow& flow, Operation& operation) {
@@ -427,6 +444,7 @@ SequencerReport SequencerClient::make_report(TimePoint now) {
   // A session lasts hours to days, so its totals cannot overflow, and the sequencer forgets removed tenants.
   if (sequence_ > session_start_ + (1U << 24U)) start_session();
   if (now >= active_share_expiry_) clear_active_shares(now);
+  if (is_silent_ && now >= silence_time_ + kPromiseWindow) excess_queued_count_ = 0;
   if (now >= refresh_time_) {
     refresh_time_ = now + kRefreshInterval;
     for (Flow* flow : opened_) {
@@ -465,6 +483,7 @@ SequencerReport SequencerClient::make_report(TimePoint now) {
         .first_waiting_price = first != nullptr ? first->price : Cost{}});
     if (first != nullptr && first->expiry < now + kPromiseWindow)
       entry.first_waiting_timeout = std::max(first->expiry, now) - now;
+    entry.slack = find_slack(*flow, now);
     if (flow->classes) report_classes(*flow, entry);
     if (flow->is_policy_known) continue;
     // Without a history, the first request is due when a server at the reserved rate would have finished it.
@@ -492,6 +511,7 @@ void SequencerClient::accept_reply(const SequencerReply& reply, TimePoint now) {
   acknowledged_sequence_ = reply.sequence;
   is_congested_ = reply.is_congested;
   window_.size = reply.window;
+  excess_queued_count_ = reply.excess_waiting_count;
 
   backlog_ = reply.backlog;
   virtual_rate_ = reply.virtual_rate >= 0.0 ? reply.virtual_rate : std::nullopt;
@@ -539,6 +559,7 @@ void SequencerClient::accept_grant(const FlowGrant& grant, TimePoint now) {
     update_flow(flow, now);
   }
   flow.status.is_backlogged = grant.is_backlogged;
+  flow.status.tenant_queued_count = grant.waiting_count;
   flow.ideal_backlog = flow.share * std::max(0.0F, grant.ideal_backlog);
   flow.status.is_under_reservation = grant.overdraft_tokens > 0;
   flow.status.is_under_limit = flow.rates.limit == Rate{} || grant.limit_tokens > 0;

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <cmath>
 #include <numeric>
 #include <utility>
 
@@ -20,6 +21,11 @@ namespace {
 // few reports. The minimum lets the tenants of a small cluster queue their bursts.
 constexpr std::size_t kHeldCountPerDisk = 10;
 constexpr std::size_t kMinHeldCount = 6144;
+
+// Beyond that bound, this part of it is left for the first request of a tenant at a gateway. Such a tenant may have
+// this part of what is left queued at the other gateways.
+constexpr double kFirstRequestFraction = 0.25;
+constexpr double kFirstRequestQueueFraction = 1.0 / 32;
 
 // A slow network may limit a gateway to this many I/O units in flight.
 constexpr int kMinLinkUnitCount = 64;
@@ -141,7 +147,7 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
     if (state == State::kActive && admission_.link_window_.is_bounded()) co_return absl::OkStatus();
     if (admission_.window_.try_resume(*this, now())) co_return absl::OkStatus();
     admission_.dequeue_operations(link_);
-    if (state == State::kResuming && admission_.get_queued_count() > admission_.get_queue_bound()) {
+    if (state == State::kResuming && !admission_.has_deferral_space(is_reserved())) {
       co_return admission_.make_excess_status(tenant);
     }
     while (state == State::kResuming) {
@@ -400,7 +406,8 @@ bool TierqAdmission::has_excess_in_flight(Cost price) const {
          qos::to_double(in_flight) > static_cast<double>(get_held_bound()) * window_.get_meter().get_mean_io_cost();
 }
 
-std::size_t TierqAdmission::get_queue_bound() const {
+// An equal part of what the gateways may queue together.
+std::size_t TierqAdmission::get_equal_queue_bound() const {
   const std::size_t count = get_held_bound();
   // The usual cost in flight is mostly on the network. Any more is in the disks' queues, or will be after a stall.
   const qos::LoadMeter& meter = window_.get_meter();
@@ -411,8 +418,32 @@ std::size_t TierqAdmission::get_queue_bound() const {
   return count - std::min(io_count, count * 3 / 4);
 }
 
-// Thousands of tenants would pass the bound with one request each. A reservation or a large weight needs that request.
-bool TierqAdmission::may_queue_first_request(const qos::TenantRates& rates) const {
+// An equal part of the free space of all gateways, less what this one has queued since it learned of that. Negative
+// beyond the bound.
+double TierqAdmission::get_free_count() const {
+  auto count = static_cast<double>(get_equal_queue_bound()) - static_cast<double>(get_queued_count());
+  for (const SequencerLink& link : links_) count += link.get_client().get_excess_queued_count();
+  return count;
+}
+
+// The other gateways' queues never take all of this one's part.
+std::size_t TierqAdmission::get_queue_bound() const {
+  return static_cast<std::size_t>(std::max(static_cast<double>(get_queued_count()) + get_free_count(),
+                                           static_cast<double>(get_equal_queue_bound()) / 4));
+}
+
+// Released requests that wait for the window count against no tenant's queue space, so spare ones must not fill it.
+bool TierqAdmission::has_deferral_space(bool is_reserved) const {
+  return get_queued_count() <= (is_reserved ? get_queue_bound() : get_queue_bound() * 3 / 4);
+}
+
+// Thousands of tenants would pass the bound with one request at each gateway. A reservation or a large weight needs a
+// few requests in the whole cluster, so the tenants with the fewest get the rest of the space.
+bool TierqAdmission::may_queue_first_request(const qos::TenantRates& rates, std::uint32_t tenant_queued_count,
+                                             double free_count) const {
+  const double rest_count = free_count + (kFirstRequestFraction * static_cast<double>(get_held_bound()));
+  if (free_count <= 0 && tenant_queued_count >= kFirstRequestQueueFraction * rest_count * window_.cluster.client_count)
+    return false;
   return rates.reservation > qos::Rate{} || unreserved_count_ < get_held_bound() ||
          rates.weight * static_cast<double>(get_held_bound()) >= 8 * total_weight_;
 }
@@ -434,22 +465,22 @@ Status TierqAdmission::check_queue_space(TenantId tenant, ClassIndex traffic_cla
   const qos::TenantRates& rates = entry->second.rates;
   const double queued_count = entry->second.classes.empty() ? static_cast<double>(flow.queued_count)
                                                             : get_charged_count(tenant, entry->second, traffic_class);
-  if (queued_count == 0 && may_queue_first_request(rates)) return absl::OkStatus();
+  const double free_count = get_free_count();
+  if (queued_count == 0 && may_queue_first_request(rates, flow.tenant_queued_count, free_count))
+    return absl::OkStatus();
 
   const qos::TierAmounts& reservations = window_.cluster.reservations;
-  const auto bound = static_cast<double>(get_queue_bound());
   const double reserved_part =
       rates.reservation > qos::Rate{}
           ? qos::to_disk_count(rates.reservation) / std::reduce(reservations.begin(), reservations.end())
           : 0;
   const double weighted_part = rates.weight * static_cast<double>(tenants_.size()) / total_weight_;
-  const double free_count = bound - static_cast<double>(get_queued_count());
-  // A tenant that uses few gateways may queue there some of what it leaves at the others.
-  const double unused_count = std::max(0.0, (flow.share * window_.cluster.client_count) - 1);
-  if (queued_count < std::max(reserved_part * bound * (1 + (3 * unused_count)) / 8,
-                              ((8 * reserved_part) + (weighted_part / 8)) * free_count)) {
-    return absl::OkStatus();
-  }
+  // A tenant that uses few gateways queues there what it leaves at the others.
+  const double part_count = std::max(1.0, flow.share * window_.cluster.client_count);
+  const double max_count = part_count * std::max(reserved_part * static_cast<double>(get_equal_queue_bound()) / 8,
+                                                 ((8 * reserved_part) + (weighted_part / 8)) * free_count);
+  if (queued_count < max_count && (queued_count > 0 || max_count >= 1)) return absl::OkStatus();
+  if (queued_count == 0) get_link(tenant).get_client().refresh_flow_status(tenant);
   if (link_window_.is_bounded()) return make_excess_status(tenant);
   // Formatting a status costs more than the rest of a refusal.
   TenantEntry& state = entry->second;
@@ -552,7 +583,7 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
     window_.defer_operation(*ticket);
     dequeue_operations(link);
     if (!request.is_continuation && ticket->state == qos::Operation::State::kResuming &&
-        get_queued_count() > get_queue_bound()) {
+        !has_deferral_space(ticket->is_reserved())) {
       co_return make_excess_status(tenant);
     }
     const TimePoint start_time = runtime_.now();

@@ -67,8 +67,12 @@ class TierqAdmission final : public Admission {
   void add_rates(const qos::TenantRates& rates, double sign);
   [[nodiscard]] std::size_t get_held_bound() const;
   [[nodiscard]] bool has_excess_in_flight(Cost price) const;
+  [[nodiscard]] std::size_t get_equal_queue_bound() const;
+  [[nodiscard]] double get_free_count() const;
   [[nodiscard]] std::size_t get_queue_bound() const;
-  [[nodiscard]] bool may_queue_first_request(const qos::TenantRates& rates) const;
+  [[nodiscard]] bool has_deferral_space(bool is_reserved) const;
+  [[nodiscard]] bool may_queue_first_request(const qos::TenantRates& rates, std::uint32_t tenant_queued_count,
+                                             double free_count) const;
   [[nodiscard]] TimePoint get_refusal_time(const AdmissionRequest& request) const;
   qos::Backlog prepare_report(std::size_t link_index);
   [[nodiscard]] Status make_excess_status(TenantId tenant) const;

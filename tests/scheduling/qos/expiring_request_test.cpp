@@ -82,5 +82,91 @@ TEST_F(ExpiringRequest, RefusalsAndTheirBackoffCountAsDemand) {
   }
 }
 
+// Two clients of a tenant that reserves 100 units/s, and has used up the burst of its limit of 110.
+class ExpiringQueue : public testing::Test {
+ protected:
+  struct Client {
+    explicit Client(ClientId id) : client(id, kUnitCost, window) {}
+
+    ClientWindow window{kUnitCost};
+    SequencerClient client;
+    std::deque<Operation> operations;
+    int released_count = 0;
+  };
+
+  ExpiringQueue() {
+    for (const ClientId id : {1, 2}) {
+      Client& entry = clients_.emplace_back(id);
+      entry.window.cluster = {.disk_count = 10, .client_count = 2, .reservations = {0, 0.1, 0}};
+      entry.client.set_tenant(1, {.reservation = {100'000'000}, .limit = {110'000'000}, .burst = 55 * kUnitCost}, 1,
+                              now_);
+    }
+    for (Client& entry : clients_) add_requests(entry, 100, 1min);
+    while (clients_[0].released_count + clients_[1].released_count < 200) run_for(1ms);
+    for (Client& entry : clients_) entry.released_count = 0;
+  }
+
+  void add_requests(Client& entry, int count, Duration timeout) {
+    for (int index = 0; index < count; ++index) {
+      entry.client.enqueue(
+          entry.operations.emplace_back(Operation{.tenant = 1, .price = kUnitCost, .expiry = now_ + timeout}), now_);
+    }
+  }
+
+  // A request completes at its release, and is refused 100 ms before its expiry.
+  void run_for(Duration duration) {
+    using enum SequencerClient::Outcome;
+    for (const TimePoint end = now_ + duration; now_ < end; now_ += 1ms) {
+      for (Client& entry : clients_) {
+        SequencerReport report = entry.client.make_report(now_);
+        report.timeout = 1s;
+        entry.client.accept_reply(sequencer_.process_report(report, now_).value_or(SequencerReply{}), now_);
+        while (entry.client.dequeue(now_) != nullptr) continue;
+        for (Operation& operation : entry.operations) {
+          const bool is_released = operation.state == Operation::State::kActive;
+          entry.released_count += is_released ? 1 : 0;
+          if (is_released || now_ >= operation.expiry - 100ms)
+            entry.client.finish_operation(operation, is_released ? kCompleted : kUnused, now_);
+        }
+      }
+    }
+  }
+
+  TimePoint now_{1s};
+  Sequencer sequencer_{kUnitCost, 1s};
+  std::deque<Client> clients_;
+};
+
+TEST_F(ExpiringQueue, TheClientWhoseRequestsExpireFirstGoesFirst) {
+  add_requests(clients_[0], 60, 700ms);
+  add_requests(clients_[1], 60, 1300ms);
+  run_for(2s);
+  EXPECT_EQ(clients_[0].released_count, 60);
+  EXPECT_EQ(clients_[1].released_count, 60);
+}
+
+// The expiry of a write precedes its client's timeout by the time for its commit and its reply.
+TEST_F(ExpiringQueue, TheEndOfABurstOverdrawsTheRate) {
+  add_requests(clients_[0], 90, 800ms);
+  run_for(2s);
+  EXPECT_EQ(clients_[0].released_count, 90);
+}
+
+TEST_F(ExpiringQueue, ALastingOverloadGainsLittleOverTheRate) {
+  for (int step = 0; step < 200; ++step) {
+    add_requests(clients_[0], 7, 500ms);
+    run_for(50ms);
+  }
+  EXPECT_GE(clients_[0].released_count, 1050);
+  EXPECT_LE(clients_[0].released_count, 1150);
+}
+
+TEST_F(ExpiringQueue, AClientWithTimeToSpareKeepsItsTurns) {
+  add_requests(clients_[0], 90, 1200ms);
+  add_requests(clients_[1], 10, 1min);
+  run_for(250ms);
+  EXPECT_EQ(clients_[1].released_count, 10);
+}
+
 }  // namespace
 }  // namespace tierq::qos

@@ -120,11 +120,10 @@ TEST_P(KnownIssueOverloadScenario, EveryRequestOfALargerS3FloodIsAnswered) {
   EXPECT_LT(unanswered_count, record.clients.attempts.size() / 3);
 }
 
-TEST_P(KnownIssueOverloadScenario, ThousandsOfReservedTenantsObeyTheQueueBound) {
+TEST_P(OverloadScenario, ThousandsOfReservedTenantsObeyTheQueueBound) {
   const double queued_count =
       find_max_queued_count(run_scenario("many-tenants.toml", {{"load =", "reservation = \"50%\"\nload ="}}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(queued_count, 10'000), "queued_count");
-  EXPECT_LT(queued_count, 17'000);
+  EXPECT_LT(queued_count, 10'000);
 }
 
 // Any change of messages shifts which seeds break the promise.

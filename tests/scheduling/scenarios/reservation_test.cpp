@@ -118,12 +118,16 @@ TEST(Credit, RandomArrivalsNearTheReservationDoNotQueue) {
 }
 
 // The burst is 7.5 s of the reservation, so the reserved rate would serve it within the timeout of 10 s.
-TEST(KnownIssueQueueBound, ABurstThatTheReservationServesInTimeIsNotRefused) {
+TEST(QueueBound, ABurstThatTheReservationServesInTimeIsNotRefused) {
   const history::RunRecord record = run_scenario_file(
       "reservations/refused-burst.toml", 1, {{R"("500ms", "9500ms")", R"("1500ms", "8500ms")"}, {"25s", "11s"}});
   const check::Verdict verdict = check::check_reservation(check::RunView(record));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict.status, check::PromiseStatus::kHeld) << verdict.message, "victim-0");
-  EXPECT_GT(verdict.margin.value_or(-1), -0.6);
+  EXPECT_EQ(verdict.status, check::PromiseStatus::kHeld) << verdict.message;
+}
+
+TEST_P(ReservationScenario, GatewaysWithLargeWritesDoNotHoldEachOthersClaims) {
+  run_scenario("limited-stripe-writes.toml");
+  expect_held(check::check_reservation);
 }
 
 // The file's 1,200 threads take two minutes of CPU time.

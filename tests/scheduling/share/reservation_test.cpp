@@ -148,6 +148,23 @@ TEST(ReservationScaleTest, HoldsUnderAnEqualLimitWhileLatencyVaries) {
   }
 }
 
+TEST(ReservationFaultTest, AFloodOnASaturatedLinkLeavesQueueSpaceForReservedRequests) {
+  ShareCluster cluster(
+      {.gateway_count = 1},
+      {{.policy = {.reservation = 100}, .load = 50, .service_time = 100ms},
+       {.load = 20'000, .is_on = [](std::size_t, Duration time) { return time > 3s; }, .service_time = 100ms}});
+  cluster.run_for(2s);
+  cluster.get_admission(0).record_lookup(1ms);
+  while (cluster.get_admission(0).get_reply_delay() == Duration{}) {
+    cluster.get_admission(0).record_lookup(300ms);
+    cluster.run_for(20ms);
+  }
+  cluster.run_for(6s - cluster.now());
+  const TenantHistory& history = cluster.get_tenants()[0].history;
+  EXPECT_GT(cluster.get_admission(0).get_queued_count(), 4000);
+  EXPECT_LE(history.arrivals.size() - history.completions.size(), 15);  // Those in flight.
+}
+
 TEST(ReservationFaultTest, IsNotLostWhileShareUpdatesAreDropped) {
   for (const double probability : {0.5, 1.0}) {
     ShareCluster cluster({}, {{.policy = {.reservation = 500}, .load = 400},

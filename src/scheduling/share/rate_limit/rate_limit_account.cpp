@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <functional>
 
+#include "scheduling/share/rate_limit/broker_placement.h"
+
 namespace tierq::share {
 namespace {
 
@@ -117,9 +119,16 @@ std::optional<LimitClaim> RateLimitAccount::announce_claim(TimePoint now) {
   const LimitShare required = get_required(now);
   const bool may_increase = is_request_waiting(now) || needs_headroom(now) || lacks_standing_claim(now);
   qos::LimitShareProfile bounds = bucket_.get_bounds();
+  // The waiting requests of all gateways could fill the shortest interval.
+  const bool is_large = get_refused(now) * kMaxClaimingGatewayCount > capacities_.back();
+  bool releases_shorter_intervals = false;
   for (std::size_t step = 0; step < qos::kProfileSize; ++step) {
     LimitShare ceiling = bounds[step];
-    if (estimate_free_limit_share(step, usage[step], now) < get_refused(now)) {
+    if (releases_shorter_intervals) {
+      // Gateways acquire the intervals from the longest to the shortest, so no two wait for what the other holds.
+      ceiling = 0;
+    } else if (estimate_free_limit_share(step, usage[step], now) < get_refused(now)) {
+      releases_shorter_intervals = is_large;
       // An increase that cannot fit would make other gateways' increases fail too, and a part of a price serves nobody.
       if (now < refusal_start_ + kStarvationTime) ceiling = 0;
     } else if (may_increase) {
