@@ -5,6 +5,12 @@
 
 namespace tierq::qos {
 
+// What a `ClientWindow` holds of one tenant's released operations.
+struct FlowLoad {
+  Cost in_flight{};
+  std::size_t resuming_count = 0;
+};
+
 // One request of a tenant at a client. The caller owns it, and keeps it at a fixed address until it is finished.
 struct Operation {
   enum class State : std::uint8_t {
@@ -37,7 +43,7 @@ struct Operation {
   bool is_shed = false;  // Its deadline is that of a tier that did not fit.
   TimePoint release_time;
   TimePoint time;  // Orders the queue; then the time at which it became active.
-  Cost* flow_in_flight = nullptr;
+  FlowLoad* flow_load = nullptr;
   Operation* previous = nullptr;
   Operation* next = nullptr;
 };

@@ -124,7 +124,8 @@ class Sequencer {
     std::uint64_t sequence = 0;
     TimePoint expiry;
     bool is_heard = false;
-    std::int64_t waiting_count = 0;
+    std::int64_t waiting_count = 0;  // Of its flows, plus `resuming_count`.
+    std::int64_t resuming_count = 0;
     double in_flight = 0;
     double mean_in_flight = 0;
     ReceiptTotals receipts;
@@ -140,6 +141,7 @@ class Sequencer {
   void close_session(Session& session, TimePoint now);
 
   void add_waiting_count(Flow& flow, std::int64_t count);
+  void set_resuming_count(Session& session, std::int64_t count);
   void settle_grants(Flow& flow, double fraction, Service service);
   void update_flow(Flow& flow);
   void update_tenant(Tenant& tenant, TimePoint now) const;

@@ -82,6 +82,8 @@ class SequencerClient {
   [[nodiscard]] const Backlog& get_backlog() const { return backlog_; }
   [[nodiscard]] std::size_t get_queued_count() const { return queued_count_; }
 
+  [[nodiscard]] std::size_t get_resuming_count(TenantId tenant) const { return flows_.at(tenant).load.resuming_count; }
+
   // As `SequencerReply::excess_waiting_count`. Zero once a silence has outlasted the sequencer's memory of the client.
   [[nodiscard]] std::int32_t get_excess_queued_count() const { return excess_queued_count_; }
 
@@ -140,7 +142,7 @@ class SequencerClient {
     // What its requests need beyond the usual latency, for later stripes, hot disks or the limit. Failures raise it.
     Duration extra_time{};
     TimePoint extra_raise_time = TimePoint::min();  // When `extra_time` last rose.
-    Cost in_flight{};
+    FlowLoad load;
     Cost refund_credit{};
 
     double underestimate = 0;  // What recent prices have exceeded their estimates by, at `correction_time`.

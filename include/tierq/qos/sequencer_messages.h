@@ -145,6 +145,7 @@ struct SequencerReport {
   ReceiptTotals receipts;
   Backlog other_sequencers;
   std::vector<FlowReport> flows;
+  std::uint32_t resuming_count = 0;  // This sequencer's part of the released requests that wait again.
 };
 
 struct SequencerReply {

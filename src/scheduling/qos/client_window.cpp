@@ -40,10 +40,10 @@ LinkedList<Operation>& ClientWindow::get_resuming_queue(const Operation& operati
 
 void ClientWindow::add_price(const Operation& operation, Cost price) {
   in_flight_ += price;
-  *operation.flow_in_flight += price;
+  operation.flow_load->in_flight += price;
   if (operation.feedback.has_priority) priority_price_ += price;
   if (operation.is_resumed) resumed_price_ += price;
-  check_invariant(*operation.flow_in_flight >= Cost{} && *operation.flow_in_flight <= in_flight_,
+  check_invariant(operation.flow_load->in_flight >= Cost{} && operation.flow_load->in_flight <= in_flight_,
                   "a flow has a negative cost in flight, or more than its client");
 }
 
@@ -71,6 +71,7 @@ void ClientWindow::suspend_operation(Operation& operation) {
   } else if (operation.state == Operation::State::kResuming) {
     get_resuming_queue(operation).erase(operation);
     --resuming_count_;
+    --operation.flow_load->resuming_count;
   }
   operation.state = Operation::State::kSuspended;
 }
@@ -94,6 +95,7 @@ void ClientWindow::defer_operation(Operation& operation) {
   operation.state = Operation::State::kResuming;
   get_resuming_queue(operation).push_back(operation);
   ++resuming_count_;
+  ++operation.flow_load->resuming_count;
 }
 
 Operation* ClientWindow::dequeue_resumed(TimePoint now) {

@@ -105,6 +105,7 @@ std::optional<SequencerReply> Sequencer::process_report(const SequencerReport& r
   session.expiry = now + report.timeout;
   session_expiry_ = std::min(session_expiry_, session.expiry);
   set_heard(session, true, now);
+  set_resuming_count(session, report.resuming_count);
   update_cluster(report, session, now);
   std::erase_if(session.pending, [&](Flow* flow) {
     flow->is_pending = flow->sent_sequence == 0 || flow->sent_sequence > report.acknowledged_sequence;
@@ -158,6 +159,7 @@ void Sequencer::set_heard(Session& session, bool is_heard, TimePoint now) {
 
 void Sequencer::close_session(Session& session, TimePoint now) {
   set_heard(session, false, now);
+  set_resuming_count(session, 0);
   for (Flow* flow : session.flow_list) {
     flow->tenant->waiting_price -= flow->report.mean_waiting_price * flow->report.waiting_count;
     add_waiting_count(*flow, -flow->report.waiting_count);
@@ -286,6 +288,12 @@ void Sequencer::add_waiting_count(Flow& flow, std::int64_t count) {
   flow.tenant->waiting_count += count;
   flow.session->waiting_count += count;
   waiting_count_ += count;
+}
+
+void Sequencer::set_resuming_count(Session& session, std::int64_t count) {
+  const std::int64_t change = count - std::exchange(session.resuming_count, count);
+  session.waiting_count += change;
+  waiting_count_ += change;
 }
 
 // Charges `service` instead of `fraction` of the flow's grants on the way.

@@ -148,7 +148,7 @@ bool SequencerClient::has_priority(const Flow& flow, const Operation& operation)
   const double rate = fallback_.get_guaranteed_rate(flow);
   const Duration max_time = (kMaxDeadlineIoCount * unit_cost_) + window_.get_reserved_latency().mean;
   return flow.status.is_under_reservation && has_priority_room(flow, operation, rate) &&
-         to_double(flow.in_flight) <= (rate * to_double(max_time)) + to_double(flow.largest_price) &&
+         to_double(flow.load.in_flight) <= (rate * to_double(max_time)) + to_double(flow.largest_price) &&
          flow.share * to_double(operation.price) <=
              flow.overdraft_tokens + (rate * to_double(get_latency_allowance(unit_cost_)));
 }
@@ -168,7 +168,7 @@ void SequencerClient::enqueue(Operation& operation, TimePoint now) {
   flow.recent_price = get_recent_price(flow, now) + to_double(operation.price);
   flow.active_time = flow.arrival_time = now;
   if (flow.active_share == 0.0F) flow.active_share.reset();
-  operation.flow_in_flight = &flow.in_flight;
+  operation.flow_load = &flow.load;
   operation.request_time = std::min(operation.request_time, now);
   flow.has_continuations = flow.has_continuations || operation.is_continuation;
   const bool is_under_limit =
@@ -275,7 +275,7 @@ void SequencerClient::release_operation(Flow& flow, Operation& operation, bool i
   if (operation.state == Operation::State::kQueued) remove_queued(flow, operation);
   flow.active_time = now;
   flow.largest_price = std::max(flow.largest_price, operation.price);
-  if (is_silent_ || !is_congested_) flow.ideal_backlog = std::min(flow.ideal_backlog, to_double(flow.in_flight));
+  if (is_silent_ || !is_congested_) flow.ideal_backlog = std::min(flow.ideal_backlog, to_double(flow.load.in_flight));
 
   const ClusterLoad& cluster = window_.cluster;
   operation.feedback = {
@@ -457,14 +457,16 @@ SequencerReport SequencerClient::make_report(TimePoint now) {
   is_overcommitted_ = plan_shedding(cluster.reservations, relative_speed * cluster.disk_count).is_degraded();
   has_unreported_arrival_ = false;
   if (!is_silent_) window_.suspend_blocked_operations(silence_end_, now);
-  SequencerReport report{.client = id_,
-                         .session_start = session_start_,
-                         .sequence = ++sequence_,
-                         .acknowledged_sequence = acknowledged_sequence_,
+  SequencerReport report{
+      .client = id_,
+      .session_start = session_start_,
+      .sequence = ++sequence_,
+      .acknowledged_sequence = acknowledged_sequence_,
 
-                         .cluster = cluster,
-                         .in_flight = window_.get_in_flight(),
-                         .receipts = window_.get_receipts()};
+      .cluster = cluster,
+      .in_flight = window_.get_in_flight(),
+      .receipts = window_.get_receipts(),
+      .resuming_count = static_cast<std::uint32_t>(window_.get_resuming_count() / cluster.sequencer_count)};
   report.flows.reserve(changed_.size());
   for (Flow* flow : changed_) {
     if (flow->sent_sequence == 0) flow->sent_sequence = sequence_;
@@ -478,7 +480,7 @@ SequencerReport SequencerClient::make_report(TimePoint now) {
         .largest_price = flow->largest_price,
         .received = flow->received,
         .service = flow->service,
-        .in_flight = flow->in_flight,
+        .in_flight = flow->load.in_flight,
         .active_share = flow->active_share,
         .first_waiting_price = first != nullptr ? first->price : Cost{}});
     if (first != nullptr && first->expiry < now + kPromiseWindow)

@@ -30,7 +30,8 @@ constexpr double kFirstRequestQueueFraction = 1.0 / 32;
 // A slow network may limit a gateway to this many I/O units in flight.
 constexpr int kMinLinkUnitCount = 64;
 
-// A new request waits at most this long for room on a saturated network, and a refused one at most this long to retry.
+// A new spare request waits at most this long for room on a saturated network, and a refused one at most this long to
+// retry.
 constexpr Duration kMaxLinkWait = 1s;
 constexpr Duration kMaxLinkRetryDelay = 5s;
 
@@ -147,7 +148,7 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
     if (state == State::kActive && admission_.link_window_.is_bounded()) co_return absl::OkStatus();
     if (admission_.window_.try_resume(*this, now())) co_return absl::OkStatus();
     admission_.dequeue_operations(link_);
-    if (state == State::kResuming && !admission_.has_deferral_space(is_reserved())) {
+    if (state == State::kResuming && !admission_.can_stay_deferred(tenant)) {
       co_return admission_.make_excess_status(tenant);
     }
     while (state == State::kResuming) {
@@ -432,11 +433,6 @@ std::size_t TierqAdmission::get_queue_bound() const {
                                            static_cast<double>(get_equal_queue_bound()) / 4));
 }
 
-// Released requests that wait for the window count against no tenant's queue space, so spare ones must not fill it.
-bool TierqAdmission::has_deferral_space(bool is_reserved) const {
-  return get_queued_count() <= (is_reserved ? get_queue_bound() : get_queue_bound() * 3 / 4);
-}
-
 // Thousands of tenants would pass the bound with one request at each gateway. A reservation or a large weight needs a
 // few requests in the whole cluster, so the tenants with the fewest get the rest of the space.
 bool TierqAdmission::may_queue_first_request(const qos::TenantRates& rates, std::uint32_t tenant_queued_count,
@@ -456,29 +452,48 @@ double TierqAdmission::get_charged_count(TenantId tenant, const TenantEntry& ent
          static_cast<double>(queue_count);
 }
 
+double TierqAdmission::get_reserved_part(const qos::TenantRates& rates) const {
+  const qos::TierAmounts& reservations = window_.cluster.reservations;
+  return rates.reservation > qos::Rate{}
+             ? qos::to_disk_count(rates.reservation) / std::reduce(reservations.begin(), reservations.end())
+             : 0;
+}
+
+// A tenant that uses few gateways queues there what it leaves at the others.
+double TierqAdmission::get_part_count(TenantId tenant) const {
+  return std::max(1.0, get_client(tenant).get_flow_status(tenant).share * window_.cluster.client_count);
+}
+
+// A tenant may always queue a small part of the bound by its reservation.
+double TierqAdmission::get_guaranteed_count(TenantId tenant, const qos::TenantRates& rates) const {
+  return get_part_count(tenant) * get_reserved_part(rates) * static_cast<double>(get_equal_queue_bound()) / 8;
+}
+
+// For a released request that has begun to wait for the window.
+bool TierqAdmission::can_stay_deferred(TenantId tenant) const {
+  if (get_queued_count() <= get_queue_bound()) return true;
+  const auto entry = tenants_.find(tenant);
+  return entry != tenants_.end() && static_cast<double>(get_client(tenant).get_resuming_count(tenant)) <=
+                                        get_guaranteed_count(tenant, entry->second.rates);
+}
+
 // A tenant may queue a multiple of the free space, mostly by its reservation, so the longest queues are refused first.
-// It may always queue a small part of the bound by its reservation.
 Status TierqAdmission::check_queue_space(TenantId tenant, ClassIndex traffic_class) {
   const auto entry = tenants_.find(tenant);
   if (entry == tenants_.end()) return make_unknown_tenant_status(tenant);
   const qos::SequencerClient::FlowStatus& flow = get_client(tenant).get_flow_status(tenant);
   const qos::TenantRates& rates = entry->second.rates;
-  const double queued_count = entry->second.classes.empty() ? static_cast<double>(flow.queued_count)
-                                                            : get_charged_count(tenant, entry->second, traffic_class);
+  const double queued_count = static_cast<double>(get_client(tenant).get_resuming_count(tenant)) +
+                              (entry->second.classes.empty() ? static_cast<double>(flow.queued_count)
+                                                             : get_charged_count(tenant, entry->second, traffic_class));
   const double free_count = get_free_count();
   if (queued_count == 0 && may_queue_first_request(rates, flow.tenant_queued_count, free_count))
     return absl::OkStatus();
 
-  const qos::TierAmounts& reservations = window_.cluster.reservations;
-  const double reserved_part =
-      rates.reservation > qos::Rate{}
-          ? qos::to_disk_count(rates.reservation) / std::reduce(reservations.begin(), reservations.end())
-          : 0;
   const double weighted_part = rates.weight * static_cast<double>(tenants_.size()) / total_weight_;
-  // A tenant that uses few gateways queues there what it leaves at the others.
-  const double part_count = std::max(1.0, flow.share * window_.cluster.client_count);
-  const double max_count = part_count * std::max(reserved_part * static_cast<double>(get_equal_queue_bound()) / 8,
-                                                 ((8 * reserved_part) + (weighted_part / 8)) * free_count);
+  const double max_count =
+      std::max(get_guaranteed_count(tenant, rates),
+               ((8 * get_reserved_part(rates)) + (weighted_part / 8)) * free_count * get_part_count(tenant));
   if (queued_count < max_count && (queued_count > 0 || max_count >= 1)) return absl::OkStatus();
   if (queued_count == 0) get_link(tenant).get_client().refresh_flow_status(tenant);
   if (link_window_.is_bounded()) return make_excess_status(tenant);
@@ -493,9 +508,10 @@ Status TierqAdmission::check_queue_space(TenantId tenant, ClassIndex traffic_cla
 
 // Its queue may be as long as the free space, so it leaves half of the bound to the others.
 Status TierqAdmission::check_transfer_space(TenantId tenant, ClassIndex traffic_class) {
-  const bool has_space =
-      tenants_.contains(tenant) &&
-      get_client(tenant).get_flow_status(tenant).queued_count + get_queued_count() < get_queue_bound();
+  const bool has_space = tenants_.contains(tenant) && get_client(tenant).get_flow_status(tenant).queued_count +
+                                                              get_client(tenant).get_resuming_count(tenant) +
+                                                              get_queued_count() <
+                                                          get_queue_bound();
   return has_space ? absl::OkStatus() : check_queue_space(tenant, traffic_class);
 }
 
@@ -582,12 +598,11 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
   if (is_admitted && ticket->state == qos::Operation::State::kActive && has_excess_in_flight(ticket->price)) {
     window_.defer_operation(*ticket);
     dequeue_operations(link);
-    if (!request.is_continuation && ticket->state == qos::Operation::State::kResuming &&
-        !has_deferral_space(ticket->is_reserved())) {
+    if (!request.is_continuation && ticket->state == qos::Operation::State::kResuming && !can_stay_deferred(tenant)) {
       co_return make_excess_status(tenant);
     }
     const TimePoint start_time = runtime_.now();
-    const bool is_wait_bounded = link_window_.is_bounded() && !request.is_continuation;
+    const bool is_wait_bounded = link_window_.is_bounded() && !request.is_continuation && !ticket->is_reserved();
     const TimePoint end_time = is_wait_bounded ? std::min(refusal_time, start_time + kMaxLinkWait) : refusal_time;
     while (is_admitted && ticket->state == qos::Operation::State::kResuming)
       is_admitted = co_await ticket->signal.wait_until(end_time);

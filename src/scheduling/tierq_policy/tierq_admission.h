@@ -70,7 +70,10 @@ class TierqAdmission final : public Admission {
   [[nodiscard]] std::size_t get_equal_queue_bound() const;
   [[nodiscard]] double get_free_count() const;
   [[nodiscard]] std::size_t get_queue_bound() const;
-  [[nodiscard]] bool has_deferral_space(bool is_reserved) const;
+  [[nodiscard]] double get_reserved_part(const qos::TenantRates& rates) const;
+  [[nodiscard]] double get_part_count(TenantId tenant) const;
+  [[nodiscard]] double get_guaranteed_count(TenantId tenant, const qos::TenantRates& rates) const;
+  [[nodiscard]] bool can_stay_deferred(TenantId tenant) const;
   [[nodiscard]] bool may_queue_first_request(const qos::TenantRates& rates, std::uint32_t tenant_queued_count,
                                              double free_count) const;
   [[nodiscard]] TimePoint get_refusal_time(const AdmissionRequest& request) const;

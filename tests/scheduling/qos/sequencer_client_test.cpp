@@ -162,8 +162,8 @@ TEST(Latency, AdaptsWithinSecondsFromTenSamplesPerSecond) {
 
 TEST(ClientWindow, StallDoesNotRaiseTheLatency) {
   ClientWindow window(kUnitCost);
-  Cost in_flight{};
-  std::deque<Operation> operations(1000, {.price = kUnitCost, .flow_in_flight = &in_flight});
+  FlowLoad load;
+  std::deque<Operation> operations(1000, {.price = kUnitCost, .flow_load = &load});
   for (Operation& operation : operations) window.start_operation(operation, TimePoint(1s));
   for (Operation& operation : operations) window.finish_operation(operation, true, TimePoint(6s));
   EXPECT_EQ(window.get_latency().mean, kUnitCost);

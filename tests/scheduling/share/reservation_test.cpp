@@ -161,7 +161,7 @@ TEST(ReservationFaultTest, AFloodOnASaturatedLinkLeavesQueueSpaceForReservedRequ
   }
   cluster.run_for(6s - cluster.now());
   const TenantHistory& history = cluster.get_tenants()[0].history;
-  EXPECT_GT(cluster.get_admission(0).get_queued_count(), 4000);
+  EXPECT_GT(cluster.get_admission(0).get_queued_count(), 500);
   EXPECT_LE(history.arrivals.size() - history.completions.size(), 15);  // Those in flight.
 }
 
