@@ -20,6 +20,7 @@ enum class KeySpace : char {
   kSyncMarker = 'G',
   kLogSegment = 'H',
   kInventoryMark = 'I',
+  kChangeJournal = 'J',
   kKeyIndex = 'K',
   kFeedJournal = 'M',
   kNodeMetadata = 'N',

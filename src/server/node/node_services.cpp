@@ -87,6 +87,7 @@ void NodeServices::handle_map_change(const MapChanges& changes) {
     records_.apply_split(GroupLayout(map));
     voted_epochs_.handle_split();
   }
+  if (state_.maps.get_map().is_upgrade_finalized()) records_.enable_change_journal(state_.runtime.now());
   memberships_.update_memberships(changes, environment_.metadata.store_ids);
   split_preparer_.handle_map_change();
   substitutes_.handle_map_change(changes);

@@ -22,8 +22,8 @@ Bytes make_confirmation_key(MembershipInterval membership_interval, std::string_
 // Bounds the records that a scan visits, including those of other groups, as a multiple of the page's size.
 constexpr std::size_t kMaxVisitFactor = 8;
 
-// A record, its listing, its dirty key, three counters and the count of writes.
-constexpr std::size_t kTypicalMutationCount = 7;
+// A record, its listing, its dirty key, its journal entry, three counters and the count of writes.
+constexpr std::size_t kTypicalMutationCount = 8;
 
 constexpr std::size_t kMaxMigrationBatchSize = 4096;
 constexpr std::size_t kMaxMigratedConfirmationCount = 256;
@@ -188,6 +188,19 @@ std::optional<RecordDigests> RecordStore::compute_digest(MembershipInterval memb
     digests.add_record(key, *record, -1);
   }
   return digests;
+}
+
+void RecordStore::enable_change_journal(TimePoint now) {
+  if (change_journal_) return;
+  recent_changes_.expire_entries(now);
+  for (const ChangeJournal::Entry& entry : change_journal_.emplace().load_entries(storage_)) {
+    const MembershipInterval membership_interval = find_key_interval(layout_, entry.stored_interval, entry.key);
+    if (!is_empty(membership_interval)) recent_changes_.add_key(membership_interval, entry.key);
+  }
+}
+
+void RecordStore::stage_journal_entry(Batch& batch, MembershipInterval membership_interval, std::string_view key) {
+  if (change_journal_) change_journal_->stage_entry(batch.writes_, get_stored_interval(membership_interval), key);
 }
 
 Status RecordStore::report_error(MembershipInterval membership_interval, Status status) const {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "runtime/storage.h"
+#include "storage/store/change_journal.h"
 #include "storage/store/group_layout.h"
 #include "storage/store/recent_changes.h"
 #include "storage/store/record_cache.h"
@@ -90,6 +91,12 @@ class RecordStore {
   }
 
   RecentChanges& get_recent_changes() { return recent_changes_; }
+
+  // The first call adds the keys of the stored journal to the recent changes. Until then, nothing is journaled.
+  void enable_change_journal(TimePoint now);
+
+  // Call with the `stage_record` of a commit. A merged record needs no entry, because its source has one.
+  void stage_journal_entry(Batch& batch, MembershipInterval membership_interval, std::string_view key);
 
   // Yields a default record if the key is absent.
   Result<Record> get_record(MembershipInterval membership_interval, std::string_view key);
@@ -228,6 +235,7 @@ class RecordStore {
   UsageCounters usage_;
   bool is_usage_exact_ = false;
   RecentChanges recent_changes_;
+  std::optional<ChangeJournal> change_journal_;
 };
 
 }  // namespace tierq

@@ -5,8 +5,7 @@ import signal
 import time
 import unittest
 
-from harness import (S3_PORT, TmpfsTest, expect_failure, map_concurrently, require_condition, run_nft, run_program,
-                     wait_until)
+from harness import S3_PORT, TmpfsTest, map_concurrently, require_condition, run_nft, run_program, wait_until
 from load import Load
 
 STRIPED_SIZE = 66_000  # Just above the size up to which objects are replicated.
@@ -134,7 +133,6 @@ class FailureDomainTest(TmpfsTest):
 
         self.assertLess(max(map_concurrently(measure_write, range(400), 100)), 3, "the seconds of the slowest PUT")
 
-    @expect_failure
     def test_writes_resume_behind_slow_links(self):
         cluster = self.start_zones("aaaabbbbcccc", disk={"io_time": "100us"}, node={"disks_per_node": 12},
                                    controller={"groups_per_disk": 5})
@@ -145,7 +143,6 @@ class FailureDomainTest(TmpfsTest):
         self.client.require_success("PUT", "/bucket/probe", b"x")
         self.assert_writes_resume([8, 9, 10, 11], timeout=30, size=1)
 
-    @expect_failure
     def test_reads_resume_after_a_power_loss_during_writes(self):
         cluster = self.cluster = self.start_cluster(disk={"io_time": "20us"}, node={"index_memory": "64MiB"},
                                                     controller={"groups_per_disk": 100})

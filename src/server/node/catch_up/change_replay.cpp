@@ -1,9 +1,9 @@
 // The part of `GroupMerger` that follows another member's log of changed keys; see spec/change_replay.pml.
 #include <ranges>
 
-#include "net/rpc/call.h"
 #include "runtime/concurrent_loop.h"
 #include "server/node/catch_up/group_merger.h"
+#include "server/node/catch_up/page_calls.h"
 #include "server/node/index_prefetch.h"
 
 namespace tierq {
@@ -62,10 +62,11 @@ Task<Result<GroupMerger::Comparison>> GroupMerger::replay_logs(Membership& membe
 Task<Result<GroupMerger::Comparison>> GroupMerger::replay_log(Membership& membership, NodeId source) {
   ListChanges request{.group = membership.membership_interval.group, .group_epoch = membership.group_epoch};
   for (bool has_merged_keys = false;; co_await wait_for_turn(membership)) {
-    rpc::Peer& peer = node_.maps.get_node_peer(source);
-    Result<ChangeList> changes =
-        co_await rpc::call(peer, request, node_.runtime.now() + peer.extend_timeout(kPageTimeout));
-    if (!changes.ok()) break;
+    PageCalls<ListChanges> calls(node_.maps, request.group);
+    calls.start_call(source, source, request);
+    auto outcome = co_await calls.wait_for_outcome(calls.extend_timeout(kPageTimeout));
+    if (!outcome || !outcome->result.ok()) break;
+    Result<ChangeList>& changes = outcome->result;
     co_await prefetch_records(node_, membership.membership_interval, changes->keys);
     node_.records.reserve_cache_entries(membership.membership_interval, changes->keys.size());
     const Result<RecordPage> own_page = node_.records.get_records(membership.membership_interval, changes->keys);

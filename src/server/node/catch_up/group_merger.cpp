@@ -3,7 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include "control/placement/salvage.h"
-#include "net/rpc/call.h"
+#include "server/node/catch_up/page_calls.h"
 #include "server/node/service/record_space.h"
 #include "storage/protocol/node_health.h"
 #include "storage/store/tail_stripe.h"
@@ -333,20 +333,25 @@ Task<Status> GroupMerger::copy_page(Membership& membership) {
 }
 
 // Asks one more member whenever one refuses or is slow, because a member that has just died must not delay the vote.
+// Members behind a slow link are asked last.
 Task<std::optional<MergeReply>> GroupMerger::fetch_copy(const Membership& membership) {
-  const ScanRecords request{membership.membership_interval.group, membership.group_epoch,
-                            membership.copy_cursor.value_or(""), get_page_size(membership)};
-  const auto disks = node_.maps.get_map().groups[request.group].disks;
-  const std::size_t first_slot = node_.runtime.get_random().draw_below(kGroupSize);
-  rpc::CallSet<ScanRecords> calls(node_.maps.get_client());
-  for (std::size_t offset = 0; offset < kGroupSize || calls.get_pending_count() > 0; ++offset) {
+  ScanRecords request{membership.membership_interval.group, membership.group_epoch,
+                      membership.copy_cursor.value_or("")};
+  auto disks = node_.maps.get_map().groups[request.group].disks;
+  node_.runtime.get_random().shuffle(disks);
+  const auto slow_disks = std::ranges::partition(
+      disks, [&](DiskId disk) { return node_.maps.get_node_peer(disk.node).get_transfer_time() < kSuspectTimeout; });
+  // The first page measures the links.
+  request.page_size = request.begin.empty() || !slow_disks.empty() ? kStepSize : get_page_size(membership);
+  PageCalls<ScanRecords> calls(node_.maps, request.group);
+  for (std::size_t offset = 0; offset < kGroupSize || calls.has_pending_calls(); ++offset) {
     if (offset < kGroupSize) {
-      const NodeId node = disks[(first_slot + offset) % kGroupSize].node;
+      const NodeId node = disks[offset].node;
       if (node == node_.config.id || !node_.maps.get_node_peer(node).check_responsive(kPageTimeout / 4)) continue;
-      calls.start_call(node, node_.maps.get_node_peer(node), request);
+      calls.start_call(node, node, request);
     }
-    auto outcome = co_await calls.wait_for_outcome(
-        node_.runtime.now() + (offset < kGroupSize ? kSuspectTimeout : calls.extend_timeout(kPageTimeout)));
+    auto outcome =
+        co_await calls.wait_for_outcome(offset < kGroupSize ? kSuspectTimeout : calls.extend_timeout(kPageTimeout));
     if (!outcome && offset >= kGroupSize) break;
     if (!outcome) continue;
     if (absl::IsFailedPrecondition(outcome->result.status()))
@@ -378,14 +383,13 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
   };
   std::vector<NodeId> joining_nodes;
   if (own_state == MemberState::kJoining) joining_nodes.push_back(node_.config.id);
-  rpc::CallSet<Request> calls(node_.maps.get_client());
+  PageCalls<Request> calls(node_.maps, request.group);
   for (const DiskId disk : map.groups[request.group].disks) {
     if (disk.node == node_.config.id) continue;
     if (map.is_disk_up(disk)) up_nodes.push_back(disk.node);
-    rpc::Peer& peer = node_.maps.get_node_peer(disk.node);
-    if (peer.check_responsive(kPageTimeout / 4)) calls.start_call(disk.node, peer, request);
+    if (node_.maps.get_node_peer(disk.node).check_responsive(kPageTimeout / 4))
+      calls.start_call(disk.node, disk.node, request);
   }
-  const TimePoint deadline = node_.runtime.now() + calls.extend_timeout(kPageTimeout);
   // A member that cannot vote stops at a sufficient set of sources. Any other waits for every member's records.
   const auto may_stop = [&] {
     return own_state != MemberState::kSynced && sources.is_sufficient() && !sources.may_have_earlier_quorum() &&
@@ -405,7 +409,7 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
   };
   // A source that is catching up itself counts as the last to answer, since a scan would have to find what it lacks.
   std::vector<std::pair<NodeId, MergeReply>> deferred_replies;
-  while (auto outcome = co_await calls.wait_for_outcome(deadline)) {
+  while (auto outcome = co_await calls.wait_for_outcome(calls.extend_timeout(kPageTimeout))) {
     const auto node = static_cast<NodeId>(outcome->tag);
     if (absl::IsFailedPrecondition(outcome->result.status())) node_.maps.synchronize_with(node);
     if (!outcome->result.ok()) continue;
@@ -450,7 +454,7 @@ template <typename Request>
 Task<> GroupMerger::ask_migration_sources(Request request, std::vector<NodeId>& joining_nodes, Answers& answers) {
   const ClusterMap& map = node_.maps.get_map();
   const Group& group = map.groups[request.group];
-  rpc::CallSet<Request> calls(node_.maps.get_client());
+  PageCalls<Request> calls(node_.maps, request.group);
   request.accepts_joining = true;
   // By slot: the reply of the migration source, and then that of the joining member.
   std::array<std::optional<MergeReply>, 2 * kGroupSize> replies;
@@ -458,12 +462,11 @@ Task<> GroupMerger::ask_migration_sources(Request request, std::vector<NodeId>& 
   for (const Backfill& backfill : group.backfills) {
     const NodeId member = members[backfill.slot].node;
     if (!can_represent_slot(map, group, backfill) || std::ranges::count(joining_nodes, member) == 0) continue;
-    calls.start_call(backfill.slot, node_.maps.get_node_peer(backfill.source.node), request);
+    calls.start_call(backfill.slot, backfill.source.node, request);
     if (member != node_.config.id)
-      calls.start_call(kGroupSize + backfill.slot, node_.maps.get_node_peer(member), request);
+      calls.start_call(kGroupSize + backfill.slot, member, request);
   }
-  const TimePoint deadline = node_.runtime.now() + calls.extend_timeout(kPageTimeout);
-  while (auto outcome = co_await calls.wait_for_outcome(deadline)) {
+  while (auto outcome = co_await calls.wait_for_outcome(calls.extend_timeout(kPageTimeout))) {
     if (outcome->result.ok()) replies[outcome->tag] = std::move(*outcome->result);
   }
   for (std::size_t slot = 0; slot < kGroupSize; ++slot) {

@@ -283,6 +283,7 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
   const MembershipInterval membership_interval = (*member)->membership_interval;
   if (is_newer) {
     node_.records.stage_record(batch, membership_interval, request.key, request.record, latest->version == Version{});
+    node_.records.stage_journal_entry(batch, membership_interval, request.key);
   } else if (confirms_record && request.record.version == latest->version && !latest->is_confirmed) {
     node_.records.stage_confirmation(batch, membership_interval, request.key, request.record);
   }

@@ -1,6 +1,4 @@
 // What catching up costs, in entries read from storage, after an outage that is longer than the hints.
-#include <gtest/gtest-spi.h>
-
 #include "server/node/cluster_fixture.h"
 
 namespace tierq {
@@ -106,11 +104,8 @@ TEST_F(ChangeReplayTest, DigestsFindWhatTheLogsLack) {
   read_all_keys();
 }
 
-using KnownIssueChangeReplay = ChangeReplayTest;
-
-// The change logs are in memory.
-TEST_F(KnownIssueChangeReplay, NoMemberScansAfterTheOthersHaveRestarted) {
-  const std::int64_t added_count = count_added_reads([&] {
+TEST_F(ChangeReplayTest, NoMemberScansAfterTheOthersHaveRestarted) {
+  expect_reads_independent_of_size([&] {
     kill_node(get_member(0));
     put_objects(kMissedCount);
     for (std::size_t slot = 1; slot < kGroupSize; ++slot) {
@@ -120,8 +115,20 @@ TEST_F(KnownIssueChangeReplay, NoMemberScansAfterTheOthersHaveRestarted) {
     drain_queues();
     return count_max_reads(1, [&] { restart_node(get_member(0)); });
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(added_count, kStoredCount / 2), "added_count");
-  EXPECT_LT(added_count, 4 * kStoredCount);
+}
+
+TEST_F(ChangeReplayTest, NoMemberScansAfterAllHaveCrashedDuringWrites) {
+  const auto count_start_reads = [&] {
+    cluster_->pause_process(cluster_->get_node_process(get_member(0)));
+    put_objects(20);
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) kill_node(node);
+    return count_max_reads(1, [&] {
+      expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0)));  // It would repeat the last commits.
+      for (NodeId node = 0; node < cluster_->get_node_count(); ++node) restart_node(node);
+    });
+  };
+  // The start reads one journal entry for each further record. Scans would read it several times.
+  EXPECT_LT(count_added_reads(count_start_reads), 3 * kStoredCount / 2);
 }
 
 }  // namespace

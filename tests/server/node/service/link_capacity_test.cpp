@@ -76,6 +76,40 @@ TEST_F(LinkCapacityTest, RepairOntoANodeWithASlowLinkEnds) {
   expect_ok(cluster_->wait_until_settled(40s));
 }
 
+TEST_F(LinkCapacityTest, JoiningMembersOnSlowLinksCopyEachRecordAboutOnce) {
+  constexpr std::size_t kRecordCount = 3000;
+  constexpr std::size_t kMetadataSize = 2000;
+  config_.node_count = 12;
+  config_.zone_count = 3;
+  config_.node.disk_count = 1;
+  config_.controller.groups_per_disk = 4;
+  config_.controller.out_timeout = 1h;
+  start_cluster();
+  for (std::size_t index = 0; index < kRecordCount; ++index) {
+    const auto writer = run_task(get_objects().create_object(make_context(), std::to_string(index), {1, 1})).value();
+    expect_ok(run_task(writer->write_stripe(0, "x", get_deadline())));
+    expect_ok(run_task(writer->commit(Bytes(kMetadataSize, 'm'), get_deadline())));
+  }
+  expect_whole();
+  for (NodeId node = 0; node < config_.node_count; ++node) {
+    cluster_->get_node_process(node).set_link_capacity({.bits_per_second = 8e6, .queue_length = 1000});
+    if (node % config_.zone_count == 0) kill_node(node);
+  }
+  run_for(5s);
+  const std::uint64_t initial_count = get_byte_count();
+  run_for(2s);
+  const auto has_caught_up = [&] {
+    for (NodeId node = 0; node < config_.node_count; ++node) {
+      if (node % config_.zone_count != 0 && cluster_->get_node(node).get_stats().value().unsynced_group_count > 0)
+        return false;
+    }
+    return true;
+  };
+  EXPECT_TRUE(wait_until(has_caught_up, 20s));
+  EXPECT_GT(get_byte_count() - initial_count, kRecordCount * kMetadataSize);
+  EXPECT_LT(get_byte_count() - initial_count, 2 * kRecordCount * kMetadataSize);
+}
+
 TEST_F(LinkCapacityTest, MergesEndAtARoundTripAboveTheirTimeout) {
   start_cluster();
   for (Duration delay = 100ms; delay <= 1200ms; delay += 100ms, run_for(100ms))
