@@ -6,7 +6,7 @@
 
 **Cause.** The group had eight votes, and commits and fences need seven.
 
-**Fix.** A joining member already stored every commit, and only withheld its vote. It now gives [the last one](../docs/developers/protocol.md#votes-during-a-move).
+**Fix.** A joining member already stored every commit, and only withheld its vote. It now gives [the last one](../docs/developers/protocol.md#votes-of-a-joining-member).
 
 | Option | Why it lost |
 |---|---|

@@ -3,13 +3,19 @@
 // model has none: it enumerates what each member holds, what happened to it, and whether it answered.
 // rollback.pml covers more than 2 rollbacks.
 //
+// With SHORT_MERGE, as in a finalized cluster, a read needs a record that a commit quorum has had, and a merge can do
+// without a read quorum. read_quorum.pml covers the leases of that rule.
+//
 // check: -DMAX_REPLACED=2
+// check: -DSHORT_MERGE
 //
 // planted-bug: -DSILENT_MEMBERS_COUNT_AS_LOST
 // planted-bug: -DONLY_FIRST_RULE
 // planted-bug: -DFIXED_DELETION_QUORUM
 // planted-bug: -DMAX_REPLACED=3
 // planted-bug: -DMIN_SURVIVORS=2
+// planted-bug: -DSHORT_MERGE -DRESTARTED_AMONG_FOUR
+// planted-bug: -DSHORT_MERGE -DREAD_HOLDERS=6
 
 #define MEMBERS 9
 #define READ_QUORUM 5
@@ -21,6 +27,15 @@
 
 #ifndef MIN_SURVIVORS
 #define MIN_SURVIVORS 3
+#endif
+
+// The members that have had a record which a read has returned.
+#ifndef READ_HOLDERS
+#ifdef SHORT_MERGE
+#define READ_HOLDERS COMMIT_QUORUM
+#else
+#define READ_HOLDERS READ_QUORUM
+#endif
 #endif
 
 #define MIN(a, b) ((a) < (b) -> (a) : (b))
@@ -51,10 +66,23 @@ bool has_timed_out;  // The merge has stopped waiting for silent members.
 #ifdef FIXED_DELETION_QUORUM
 #define DELETION_QUORUM READ_QUORUM
 #else
-#define DELETION_QUORUM (HAS_READ_QUORUM -> READ_QUORUM : SOURCE_COUNT - MAX_FAULTS)
+#define DELETION_QUORUM \
+  (SOURCE_COUNT < READ_QUORUM -> SOURCE_COUNT : (HAS_READ_QUORUM -> READ_QUORUM : SOURCE_COUNT - MAX_FAULTS))
 #endif
 
-#define CAN_MERGE (IS_SUFFICIENT || IS_EXHAUSTIVE)
+#ifdef RESTARTED_AMONG_FOUR
+#define HAS_FOUR (SOURCE_COUNT == READ_QUORUM - 1)
+#else
+#define HAS_FOUR (synced_count == READ_QUORUM - 1)
+#endif
+
+#ifdef SHORT_MERGE
+#define IS_SHORT (synced_count > MAX_FAULTS && (SOURCE_COUNT >= READ_QUORUM || HAS_FOUR))
+#else
+#define IS_SHORT false
+#endif
+
+#define CAN_MERGE (IS_SUFFICIENT || IS_EXHAUSTIVE || IS_SHORT)
 #define IS_WITHIN_PROMISE (rolled_back_count + emptied_count + lost_count <= MAX_FAULTS)
 
 active proctype check_rules() {
@@ -88,7 +116,7 @@ active proctype check_rules() {
          holding_source_count > 0);
 
   // A record that a read has returned survives two losses.
-  assert(!(CAN_MERGE && holder_count >= READ_QUORUM && IS_WITHIN_PROMISE) || holding_source_count > 0);
+  assert(!(CAN_MERGE && holder_count >= READ_HOLDERS && IS_WITHIN_PROMISE) || holding_source_count > 0);
 
   // A record that all members had is not taken for deleted,
   assert(!(CAN_MERGE && holder_count == MEMBERS) || SOURCE_COUNT - holding_source_count < DELETION_QUORUM);

@@ -1,5 +1,5 @@
-// The fence of a joining member (docs/developers/protocol.md, "Votes during a move"): an interrupted plain write never replaces a
-// conditional write that six voters and the joining member of a moving slot have acknowledged, even if LOSSES disks
+// The fence of a joining member (docs/developers/protocol.md, "Votes of a joining member"): an interrupted plain write never replaces a
+// conditional write that six voters and a joining member have acknowledged, even if LOSSES disks
 // are emptied afterwards. The group has the product's size and quorums. fence.pml covers ballots and restarts.
 //
 // Abstractions:

@@ -6,7 +6,8 @@
 // check:
 //
 // planted-bug: -DNO_TEMPORARY_MEMBER
-// planted-bug: -DVOTES_BEFORE_CATCHING_UP
+// planted-bug: -DMERGE_NEEDS_READ_QUORUM
+// planted-bug: -DNO_LAST_VOTE
 // planted-bug: -DRETURNS_WITHOUT_CATCHING_UP
 // planted-bug: -DTEMPORARY_MEMBER_REBUILDS
 // planted-bug: -DCOUNTS_AS_COMPLETE
@@ -39,6 +40,7 @@ short members = 511;
 short synced = 511;  // The members that have caught up in their process and membership interval.
 byte holder = 0;     // Of slot 0.
 bool is_temporary;
+bool is_joining;  // `holder` has never caught up.
 bool has_outage_begun, is_given_up, has_crashed;
 
 short old_shards = BIT(0);  // The nodes with shard 0 of the older object.
@@ -46,10 +48,18 @@ short new_shards;           // The nodes with a shard of the other, each a diffe
 short new_records;
 bool is_acknowledged;
 
-#ifdef VOTES_BEFORE_CATCHING_UP
-#define VOTERS ((synced | (members & BIT(TEMPORARY))) & up)
-#else
+// A joining member gives the last vote of a commit.
+#ifdef NO_LAST_VOTE
 #define VOTERS (synced & up)
+#else
+#define VOTERS ((synced | (is_joining -> BIT(holder) : 0)) & up)
+#endif
+
+// The sources from which a joining member catches up. catch_up.pml has the rules for restarted ones.
+#ifdef MERGE_NEEDS_READ_QUORUM
+#define MERGE_QUORUM READ_QUORUM
+#else
+#define MERGE_QUORUM (READ_QUORUM - 1)
 #endif
 #define OTHER_VOTER_COUNT COUNT(synced & up & ~BIT(holder))
 #define WRITABLE ((members & up) | (COUNT(members & up) < MEMBERS -> BIT(SUBSTITUTE) : 0))
@@ -71,6 +81,7 @@ inline assign_slot(node) {
   members = (members & ~BIT(holder)) | BIT(node);
   synced = synced & ~BIT(holder);
   new_records = new_records & ~BIT(node);
+  is_joining = true;
   holder = node
 }
 
@@ -110,6 +121,7 @@ active proctype run_group() {
        assign_slot(0);
 #ifdef RETURNS_WITHOUT_CATCHING_UP
        synced = synced | BIT(0);
+       is_joining = false;
 #endif
        is_temporary = false }
   :: atomic { !HAS(up, 0) && holder != 0 && !is_given_up ->
@@ -119,16 +131,17 @@ active proctype run_group() {
 #endif
      }
 
-  // A member catches up from a read quorum.
-  :: atomic { (members & up & ~synced) != 0 && COUNT(synced & up) >= READ_QUORUM ->
+  // A member catches up.
+  :: atomic { (members & up & ~synced) != 0 && COUNT(synced & up) >= MERGE_QUORUM ->
        set = synced & up;
-       choose_subset(set, READ_QUORUM);
+       choose_subset(set, MERGE_QUORUM);
        do
        :: !HAS(members & up & ~synced, node) -> node++
        :: HAS(members & up & ~synced, node) -> break
        od;
        new_records = new_records | ((new_records & set) != 0 -> BIT(node) : 0);
        synced = synced | BIT(node);
+       is_joining = is_joining && node != holder;
        set = 0;
        node = 0 }
 
@@ -149,7 +162,8 @@ active proctype run_group() {
        choose_subset(new_records, COMMIT_QUORUM);
        // Any two further losses leave it readable without the zone, and a zone's loss does while all members are up.
        assert(COUNT(new_shards) - MAX_FAULTS >= DATA_SHARDS);
-       assert(COUNT(new_records & synced) - MAX_FAULTS >= READ_QUORUM);
+       assert(COUNT(new_records) - MAX_FAULTS >= READ_QUORUM);
+       assert(COUNT(new_records & synced) - MAX_FAULTS >= MERGE_QUORUM);
        assert(has_outage_begun || (COUNT(new_shards & ~ZONE(0)) >= DATA_SHARDS &&
                                    COUNT(new_shards & ~ZONE(1)) >= DATA_SHARDS &&
                                    COUNT(new_shards & ~ZONE(2)) >= DATA_SHARDS)) }
@@ -163,6 +177,9 @@ active proctype run_group() {
               holder != 0 &&
 #endif
               true -> assert(false) }
+  // It does so without waiting for a merge.
+  :: atomic { holder == TEMPORARY && is_joining && OTHER_VOTER_COUNT == COMMIT_QUORUM - 1 &&
+              COUNT(VOTERS) < COMMIT_QUORUM -> assert(false) }
   :: timeout -> break
   od;
   assert(is_acknowledged && HAS(old_shards & up, holder) && !is_temporary)

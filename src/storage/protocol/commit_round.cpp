@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <utility>
+
 #include "storage/protocol/moving_slot.h"
 #include "storage/protocol/node_health.h"
 
@@ -16,29 +18,42 @@ CommitRound::CommitRound(MapClient& maps, const CommitRecord& request, Votes vot
   const KeyLocation location(request.key, maps.get_map().groups.size());
   for (std::uint32_t index = 0; index < kGroupSize; ++index) {
     nodes_[index] = location.get_member(maps.get_map(), index).node;
-    if (!votes_[index]) calls_.start_call(index, maps.get_node_peer(nodes_[index]), request);
+    if (votes_[index]) continue;
+    awaited_members_[index] = maps.get_map().nodes[nodes_[index]].up;
+    calls_.start_call(index, maps.get_node_peer(nodes_[index]), request);
   }
-  if (const std::optional<std::uint8_t> index = find_moving_shard_index(maps.get_map(), location)) {
-    moving_index_ = *index;
-    last_vote_request_.emplace(request).is_last_vote = true;
+  last_voters_ = find_last_voters(maps.get_map(), location);
+  if (last_voters_.none()) return;
+  last_vote_request_ = request;
+  last_vote_request_.is_last_vote = true;
+}
+
+void CommitRound::request_last_votes() {
+  last_voters_ &= ~refusing_last_voters_;
+  const Votes members = std::exchange(refusing_last_voters_, {});
+  for (std::uint32_t index = 0; index < kGroupSize; ++index) {
+    if (members[index]) calls_.start_call(index, maps_.get_node_peer(nodes_[index]), last_vote_request_);
   }
 }
 
 bool CommitRound::can_reach_quorum(std::size_t quorum) const {
-  const bool has_last_vote = quorum == kCommitQuorum && has_moving_member_refused_ && last_vote_request_;
+  const bool has_last_vote = quorum == kCommitQuorum && refusing_last_voters_.any();
   return votes_.count() + calls_.get_pending_count() + (has_last_vote ? 1 : 0) >= quorum;
 }
 
 Task<Status> CommitRound::collect_votes(std::size_t quorum, TimePoint deadline) {
   Runtime& runtime = maps_.get_client().get_runtime();
   while (votes_.count() < quorum && can_reach_quorum(quorum)) {
-    // The pending members get a moment first, so that a move alone causes no further request.
-    const bool may_ask_again = votes_.count() + 1 == kCommitQuorum && has_moving_member_refused_ && last_vote_request_;
+    // The pending members that are up get a moment first, so that a joining member alone causes no further request.
+    const bool may_ask_again = votes_.count() + 1 == kCommitQuorum && refusing_last_voters_.any();
+    if (may_ask_again && awaited_members_.none()) {
+      request_last_votes();
+      continue;
+    }
     const auto outcome = co_await calls_.wait_for_outcome(
         may_ask_again ? std::min(deadline, runtime.now() + kSuspectTimeout) : deadline);
     if (!outcome && may_ask_again && runtime.now() < deadline) {
-      calls_.start_call(moving_index_, maps_.get_node_peer(nodes_[moving_index_]), *last_vote_request_);
-      last_vote_request_.reset();
+      request_last_votes();
       continue;
     }
     if (!outcome) break;
@@ -65,6 +80,7 @@ Task<std::vector<NodeId>> CommitRound::find_missing_members(TimePoint deadline) 
 }
 
 void CommitRound::count_outcome(const rpc::CallSet<CommitRecord>::Outcome& outcome) {
+  awaited_members_.reset(outcome.tag);
   if (outcome.result.ok() && outcome.result->later_version) {
     later_version_ = std::max(later_version_, *outcome.result->later_version);
     has_evicted_ballot_ = has_evicted_ballot_ || outcome.result->is_evicted_ballot;
@@ -78,7 +94,7 @@ void CommitRound::count_outcome(const rpc::CallSet<CommitRecord>::Outcome& outco
   }
   last_error_ = outcome.result.status();
   if (absl::IsOutOfRange(last_error_)) ++space_refusal_count_;
-  if (outcome.tag == moving_index_ && absl::IsUnavailable(last_error_)) has_moving_member_refused_ = true;
+  if (last_voters_[outcome.tag] && absl::IsUnavailable(last_error_)) refusing_last_voters_.set(outcome.tag);
   if (absl::IsFailedPrecondition(last_error_) || absl::IsAborted(last_error_))
     maps_.synchronize_with(nodes_[outcome.tag]);
 }

@@ -42,6 +42,7 @@ class CommitRound {
 
  private:
   void count_outcome(const rpc::CallSet<CommitRecord>::Outcome& outcome);
+  void request_last_votes();
   [[nodiscard]] bool can_reach_quorum(std::size_t quorum) const;
 
   MapClient& maps_;
@@ -52,10 +53,12 @@ class CommitRound {
   std::size_t space_refusal_count_ = 0;
   Status last_error_;
 
-  // For the member of a moving slot, until it is sent.
-  std::optional<CommitRecord> last_vote_request_;
-  std::uint32_t moving_index_ = kGroupSize;
-  bool has_moving_member_refused_ = false;
+  Votes awaited_members_;  // They are up, and have not answered.
+
+  // Those of `find_last_voters` that have not been sent `last_vote_request_`, and those of them that have refused.
+  Votes last_voters_;
+  Votes refusing_last_voters_;
+  CommitRecord last_vote_request_;
 
   rpc::CallSet<CommitRecord> calls_;
 };

@@ -1,24 +1,20 @@
 #pragma once
 
-#include <optional>
+#include <bitset>
 
 #include "storage/store/key_location.h"
 
 namespace tierq {
 
-// The shard index of the slot that was last taken from a complete holder. Its member can complete a commit quorum
-// before it has caught up; see docs/developers/protocol.md, "Votes during a move". A move starts only while all members
-// have caught up.
-inline std::optional<std::uint8_t> find_moving_shard_index(const ClusterMap& map, const KeyLocation& location) {
-  const Group& group = map.groups[location.get_group()];
-  const Backfill* last = nullptr;
-  for (const Backfill& backfill : group.backfills) {
-    if (backfill.is_source_complete &&
-        (last == nullptr || group.join_epochs[backfill.slot] > group.join_epochs[last->slot]))
-      last = &backfill;
+// By shard index: the slots whose members can complete a commit quorum before they have caught up. See
+// docs/developers/protocol.md, "Votes of a joining member". Until the upgrade is finalized, a merge needs a read
+// quorum, which after two more losses includes the slot's migration source.
+inline std::bitset<kGroupSize> find_last_voters(const ClusterMap& map, const KeyLocation& location) {
+  std::bitset<kGroupSize> indexes;
+  for (const Backfill& backfill : map.groups[location.get_group()].backfills) {
+    if (backfill.is_source_complete || map.is_upgrade_finalized()) indexes.set(location.get_shard_index(backfill.slot));
   }
-  if (last == nullptr) return std::nullopt;
-  return location.get_shard_index(last->slot);
+  return indexes;
 }
 
 }  // namespace tierq

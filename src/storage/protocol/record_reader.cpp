@@ -51,7 +51,7 @@ class LookupRound {
                  .fence = options.goal == LookupGoal::kFence ? std::optional(options.fence) : std::nullopt,
                  .accepts_joining = options.goal == LookupGoal::kFence},
         highest_claim_(options.known_version),
-        moving_index_(find_moving_shard_index(maps.get_map(), location_)),
+        last_voters_(find_last_voters(maps.get_map(), location_)),
         signal_(runtime_),
         calls_(maps.get_client(), *this) {}
 
@@ -209,7 +209,7 @@ class LookupRound {
 
   // The member counts as no holder, but a plain write that only it has reported may have to be finished.
   void accept_joining_reply(std::uint32_t index, ReadRecord::Reply& reply) {
-    joining_rank_ = reply.record.get_rank();
+    joining_rank_ = std::min(joining_rank_.value_or(reply.record.get_rank()), reply.record.get_rank());
     if (options_.passes_fences) candidates_[add_candidate(reply)].unconfirmed_holders.set(index);
     signal_.notify();
   }
@@ -390,8 +390,10 @@ class LookupRound {
     const bool needs_no_more = reply_count_ == 0 || confirmed_index_ || options_.goal == LookupGoal::kVersion ||
                                is_abandoned(candidates_[newest_index_], reply_count_);
     const std::size_t quorum = needs_no_more ? kReadQuorum : candidates_[newest_index_].get_quorum();
-    // The member of a moving slot may give the last vote of a write-back.
-    const bool has_last_vote = moving_index_ && answered_[*moving_index_] && !shards_[*moving_index_];
+    // A joining member may give the last vote of a write-back.
+    bool has_last_vote = false;
+    for (std::size_t index = 0; index < kGroupSize && last_voters_.any(); ++index)
+      has_last_vote = has_last_vote || (last_voters_[index] && answered_[index] && !shards_[index]);
     return std::max(get_min_reply_count(), has_last_vote ? quorum - 1 : quorum);
   }
 
@@ -533,8 +535,8 @@ class LookupRound {
 
   // A quorum of equal replies decides, even if another member has a newer record: that write is not complete.
   std::optional<std::size_t> confirmed_index_;
-  std::optional<std::uint8_t> moving_index_;
-  std::optional<Rank> joining_rank_;  // Of the record of a joining member that has set the fence.
+  std::bitset<kGroupSize> last_voters_;
+  std::optional<Rank> joining_rank_;  // The lowest among the records of the joining members that have set the fence.
   Signal signal_;
   rpc::CallScope<ReadRecord, LookupRound> calls_;
 };

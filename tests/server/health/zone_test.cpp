@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "control/placement/salvage.h"
 #include "server/health/health_fixture.h"
 #include "server/monitoring/status_view.h"
 
@@ -54,6 +55,13 @@ class ZoneTest : public HealthFixture {
 
   std::uint64_t sum_rebuilt_bytes() {
     return sum_node_stats(&NodeStats::repaired_bytes) + sum_node_stats(&NodeStats::rebalanced_bytes);
+  }
+
+  // Of key 0.
+  Status look_up_key(Duration timeout) {
+    RequestContext context = make_context();
+    context.deadline = cluster_->get_gateway_process(0).now() + timeout;
+    return run_task(get_objects().head_object(context, campaign::RegisterClient::get_key_name(0))).status();
   }
 
   std::vector<std::string> fetch_unprotected_zones() { return fetch_status().outlook.zone.value().unprotected_zones; }
@@ -183,18 +191,83 @@ TEST_F(ZoneTest, TwoMembersMayRestartTogetherOnceTheTemporaryOneVotes) {
   expect_ok(try_writes());
 }
 
-using KnownIssueZone = ZoneTest;
+TEST_F(ZoneTest, TwoRolledBackMembersMayRestartTogetherBeforeTheTemporaryOneVotes) {
+  start_cluster();
+  for (const NodeId node : {1, 2}) cluster_->save_disk_snapshot(node);
+  write_keys(kSmallLayout);
+  kill_zone(0);
+  for (const NodeId node : {1, 2}) restart_node(node, RestartDisk::kStale);
+  run_for(20s);
+  for (std::uint32_t key = 0; key < kKeyCount; ++key) client_->read_key(key).IgnoreError();  // Shards may be missing.
+  expect_ok(try_writes());
+  restart_zone(0);
+  expect_whole();
+  read_all_keys();
+}
 
-// Both volumes may have been rolled back, so the four other members are no read quorum.
-TEST_F(KnownIssueZone, TwoMembersMayRestartTogetherBeforeTheTemporaryOneVotes) {
+TEST_F(ZoneTest, TwoMembersMayRestartTogetherBeforeTheTemporaryOneVotes) {
   start_cluster();
   kill_zone(0);
   for (const NodeId node : {1, 2}) restart_node(node);
-  run_for(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(try_writes().ok()), "try_writes");
+  run_for(1s);
+  read_all_keys();
+  run_for(5s);
+  expect_ok(try_writes());
   restart_zone(0);
   expect_whole();
 }
+
+// Nodes 0 to 8 are the members of every group. Nodes 9 and 10 get temporary slots, and cannot copy a record.
+class UnfinishedCopyTest : public ZoneTest {
+ protected:
+  void SetUp() override {
+    config_.node_count = kGroupSize;
+    start_cluster();
+    write_keys(kStripeLayout);
+    expect_whole();
+    kill_zone(0);
+    run_for(2s);
+    for (int index = 0; index < 2; ++index) {
+      const NodeId new_node = cluster_->add_node().value();
+      for (NodeId node = 0; node < kGroupSize; ++node) {
+        cluster_->get_simulator().get_network().add_partition({&cluster_->get_node_process(new_node)},
+                                                              {&cluster_->get_node_process(node)});
+      }
+    }
+    ASSERT_TRUE(wait_until([&] { return count_temporary_slots() > 0; }));
+    run_for(500ms);
+    const auto count_unsynced_groups = [&](NodeId node) {
+      return cluster_->get_node(node).get_stats().value().unsynced_group_count;
+    };
+    ASSERT_EQ(count_unsynced_groups(9) + count_unsynced_groups(10), fetch_map().groups.size());
+  }
+};
+
+TEST_F(UnfinishedCopyTest, EveryKindOfWriteSucceeds) {
+  expect_ok(try_writes());
+  expect_ok(try_put("large", Version{}, {2000, 20 * kStripeSize}));
+  const Version version = run_task(get_objects().head_object(make_context(), "large")).value().version;
+  expect_ok(try_put("large", version));
+  EXPECT_TRUE(absl::IsAlreadyExists(try_put("large", version)));
+  expect_ok(client_->delete_key(0));
+  read_all_keys();
+  cluster_->heal_partitions();
+  restart_zone(0);
+  expect_whole();
+  read_all_keys();
+}
+
+TEST_F(UnfinishedCopyTest, AWriteIsReadableAfterTwoMoreLossesOnceTheirLeasesHaveEnded) {
+  write_keys(kStripeLayout);
+  for (const NodeId node : {1, 2}) kill_node(node);
+  cluster_->heal_partitions();
+  run_for(kLeaseWaitTime);
+  EXPECT_FALSE(look_up_key(100ms).ok());
+  run_for(6s);
+  read_all_keys();
+}
+
+using KnownIssueZone = ZoneTest;
 
 // The six other members store the record unconfirmed, and a read needs it on seven.
 TEST_F(KnownIssueZone, AKeyIsReadableAfterTheOutageHasInterruptedItsWrite) {
@@ -202,11 +275,6 @@ TEST_F(KnownIssueZone, AKeyIsReadableAfterTheOutageHasInterruptedItsWrite) {
   const std::unique_ptr<ObjectWriter> writer = write_without_commit(0);
   kill_zone(0);
   EXPECT_FALSE(run_task(writer->commit({}, cluster_->get_gateway_process(0).now() + 100ms)).ok());
-  const auto look_up_key = [&](Duration timeout) {
-    RequestContext context = make_context();
-    context.deadline = cluster_->get_gateway_process(0).now() + timeout;
-    return run_task(get_objects().head_object(context, campaign::RegisterClient::get_key_name(0))).status();
-  };
   EXPECT_NONFATAL_FAILURE(expect_ok(look_up_key(2s)), "only 6 of the 7 required members");
   expect_ok(look_up_key(10s));
 }

@@ -1,7 +1,5 @@
 #include <fmt/core.h>
 
-#include <set>
-
 #include "scheduling/registry/policies.h"
 #include "storage/campaign/rack_campaign.h"
 #include "storage/campaign/storage_audit.h"
@@ -44,9 +42,9 @@ class ZoneOutageRun {
       (node % zone_count == zone ? zone_nodes_ : other_nodes_).push_back(node);
   }
 
-  CampaignResult run_and_summarize() {
+  CampaignResult run_and_summarize(bool delays_copies) {
     Status status = write_all_keys(idle_client_);
-    if (status.ok()) status = write_through_outage();
+    if (status.ok()) status = delays_copies ? write_during_copies() : write_through_outage();
     if (status.ok()) status = end_outage();
     if (status.ok()) status = cluster_.wait_until_settled();
     if (status.ok()) status = wait_for_audit(cluster_, &StorageAudit::is_whole, 1min);
@@ -78,25 +76,9 @@ class ZoneOutageRun {
         continue;
       }
       const NodeId node = nodes[random_.draw_below(nodes.size())];
-      restarted_nodes_.insert(node);
       status.Update(cluster_.restart_process(get_process(node)));
     }
     return status;
-  }
-
-  // See `KnownIssueZone`: two restarted members of a group cannot catch up while three others are down.
-  bool has_blocked_group() {
-    const ClusterMap map = simulator_.run_task(cluster_.get_admin().fetch_map()).value_or(ClusterMap{});
-    const auto is_waiting = [&](DiskId disk) {
-      return restarted_nodes_.contains(disk.node) &&
-             cluster_.get_node(disk.node).get_stats().value_or(NodeStats{}).unsynced_group_count > 0;
-    };
-    return std::ranges::any_of(map.groups, [&](const Group& group) {
-      std::size_t absent_count = 0;
-      for (std::size_t slot = 0; slot < kGroupSize; ++slot)
-        absent_count += !map.is_disk_up(group.disks[slot]) || group.has_backfill(slot) ? 1 : 0;
-      return absent_count >= 3 && std::ranges::count_if(group.disks, is_waiting) >= 2;
-    });
   }
 
   Status write_through_outage() {
@@ -111,16 +93,37 @@ class ZoneOutageRun {
       Status status = client_.write_key(key, client_.draw_layout(), 1s);
       for (; !status.ok() && simulator_.now() < deadline; simulator_.run_for(50ms))
         status = client_.write_key(key, client_.draw_layout(), 1s);
-      is_blocked_ = !status.ok() && has_blocked_group();
-      if (is_blocked_) return absl::OkStatus();
       if (!status.ok()) return absl::UnavailableError("no write during the outage: " + get_message(status));
     }
     return idle_client_.read_all_keys();
   }
 
+  // No merge between the remaining nodes succeeds, so each write needs the vote of a joining member. The merges may
+  // then have to do without two more nodes.
+  Status write_during_copies() {
+    client_.start_workers(0, 3);
+    simulator_.run_for(random_.draw_duration(0ms, 500ms));
+    for (const NodeId node : zone_nodes_) cluster_.kill_process(get_process(node));
+    simulator_.run_for(4s);
+    for (auto node = other_nodes_.begin(); node != other_nodes_.end(); ++node) {
+      for (auto other = other_nodes_.begin(); other != node; ++other)
+        simulator_.get_network().add_partition({&get_process(*node)}, {&get_process(*other)});
+    }
+    simulator_.run_for(random_.draw_duration(2s, 5s));
+    random_.shuffle(other_nodes_);
+    const std::vector<NodeId> stopped_nodes(other_nodes_.begin(), other_nodes_.begin() + 2);
+    for (const NodeId node : stopped_nodes) cluster_.kill_process(get_process(node));
+    cluster_.heal_partitions();
+    simulator_.run_for(random_.draw_duration(0s, 15s));
+    Status status;
+    for (const NodeId node : stopped_nodes) status.Update(cluster_.restart_process(get_process(node)));
+    simulator_.run_for(kMaxWriteDelay);
+    return status.ok() ? write_all_keys(client_) : status;
+  }
+
   // Either the zone or two other nodes lose their disks, or none does.
   Status end_outage() {
-    const double choice = is_blocked_ ? 1 : random_.draw_fraction();
+    const double choice = random_.draw_fraction();
     std::vector<NodeId> lost_nodes;
     Status status;
     if (choice < 0.35) {
@@ -156,14 +159,9 @@ class ZoneOutageRun {
   RegisterClient idle_client_;  // Writes only before the outage.
   std::vector<NodeId> zone_nodes_;
   std::vector<NodeId> other_nodes_;
-  std::set<NodeId> restarted_nodes_;
-  bool is_blocked_ = false;
 };
 
-}  // namespace
-
-CampaignResult run_zone_campaign(std::uint64_t seed) {
-  Random random(seed);
+CampaignResult run_zone_outage(Random& random, bool delays_copies) {
   const SimClusterConfig config = draw_config(random);
   const std::unique_ptr<Policy> policy = make_policy("tierq").value();
   SimCluster cluster(config, *policy);
@@ -171,9 +169,17 @@ CampaignResult run_zone_campaign(std::uint64_t seed) {
   const Result<Tenant> tenant = status.ok() ? cluster.add_tenant("campaign") : status;
   const Result<Tenant> idle_tenant = tenant.ok() ? cluster.add_tenant("idle") : tenant;
   if (!idle_tenant.ok()) return {idle_tenant.status()};
-  CampaignResult result =
-      ZoneOutageRun(cluster, config.zone_count, tenant->id, idle_tenant->id, random).run_and_summarize();
+  return ZoneOutageRun(cluster, config.zone_count, tenant->id, idle_tenant->id, random)
+      .run_and_summarize(delays_copies);
+}
+
+}  // namespace
+
+CampaignResult run_zone_campaign(std::uint64_t seed) {
+  Random random(seed);
+  CampaignResult result = run_zone_outage(random, /*delays_copies=*/false);
   result.add_failure(run_zone_loss(random.draw_bits()).status);
+  result.add_failure(run_zone_outage(random, /*delays_copies=*/true).status);
   return result;
 }
 

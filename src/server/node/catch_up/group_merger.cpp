@@ -215,6 +215,7 @@ Task<Status> GroupMerger::catch_up(Membership& membership, MergeScope scope) {
   node_.memberships.mark_synced(membership);
   voted_epochs_.record_vote(membership.membership_interval.group);
   disputed_groups_.erase(membership.membership_interval.group);
+  lease_wait_starts_.erase(membership.membership_interval.group);
   node_.memberships.raise_swept_epoch(membership, *settled_epoch);
   co_return absl::OkStatus();
 }
@@ -432,13 +433,14 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
   const Group& group = map.groups[request.group];
   const auto replacement_count = std::ranges::count_if(
       joining_nodes, [&](NodeId node) { return group.has_backfill(group.find_slot(node).value_or(kGroupSize)); });
-  if (!has_enough_sources() && !can_salvage(group, membership, sources, result.start_time, replacement_count)) {
-    if (!sources.has_read_quorum()) membership.quorum_time = kNever;
+  const bool is_short =
+      !has_enough_sources() && !can_salvage(group, membership, sources, result.start_time, replacement_count);
+  if (is_short && !sources.has_read_quorum()) membership.quorum_time = kNever;
+  if (is_short && !accepts_short_merge(membership, result, up_nodes.size()))
     co_return absl::UnavailableError("too few members answered");
-  }
   if (own_state != MemberState::kSynced && sources.may_have_earlier_quorum())
     co_return absl::UnavailableError("earlier processes of the members may still serve reads");
-  result.is_partial = sources.get_source_count() + joining_nodes.size() + lost_nodes.size() < kGroupSize;
+  result.is_partial = is_short || sources.get_source_count() + joining_nodes.size() + lost_nodes.size() < kGroupSize;
   if (sources.get_source_count() + (own_state == MemberState::kJoining ? 1 : 0) < kCommitQuorum)
     short_groups_.insert(request.group);
   if (own_state != MemberState::kJoining)
@@ -449,6 +451,21 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
 }
 
 template Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membership, FetchRecords request);
+
+// In a finalized cluster, a read returns only records that a commit quorum has had. See spec/catch_up.pml, and
+// spec/read_quorum.pml for the leases.
+bool GroupMerger::accepts_short_merge(const Membership& membership, const Answers& answers,
+                                      std::size_t silent_up_count) {
+  const SourceCount& sources = answers.sources;
+  if (!node_.maps.get_map().is_upgrade_finalized() || membership.is_synced() || !sources.has_synced_holder())
+    return false;
+  if (sources.get_source_count() >= kReadQuorum) return true;
+  // The five other members of an earlier group epoch can serve reads until the lease of one has ended.
+  if (sources.get_count(MemberState::kSynced) < kReadQuorum - 1 || silent_up_count > 0) return false;
+  auto& [group_epoch, start_time] = lease_wait_starts_[membership.membership_interval.group];
+  if (std::exchange(group_epoch, membership.group_epoch) != membership.group_epoch) start_time = node_.runtime.now();
+  return answers.start_time - start_time >= kLeaseWaitTime;
+}
 
 template <typename Request>
 Task<> GroupMerger::ask_migration_sources(Request request, std::vector<NodeId>& joining_nodes, Answers& answers) {
@@ -463,8 +480,7 @@ Task<> GroupMerger::ask_migration_sources(Request request, std::vector<NodeId>& 
     const NodeId member = members[backfill.slot].node;
     if (!can_represent_slot(map, group, backfill) || std::ranges::count(joining_nodes, member) == 0) continue;
     calls.start_call(backfill.slot, backfill.source.node, request);
-    if (member != node_.config.id)
-      calls.start_call(kGroupSize + backfill.slot, member, request);
+    if (member != node_.config.id) calls.start_call(kGroupSize + backfill.slot, member, request);
   }
   while (auto outcome = co_await calls.wait_for_outcome(calls.extend_timeout(kPageTimeout))) {
     if (outcome->result.ok()) replies[outcome->tag] = std::move(*outcome->result);

@@ -126,6 +126,10 @@ class GroupMerger {
   template <typename Request>
   Task<Result<Answers>> ask_members(Membership& membership, Request request);
 
+  // Whether a merge that lacks a read quorum can go on all the same. `silent_up_count` members are up and have not
+  // answered.
+  bool accepts_short_merge(const Membership& membership, const Answers& answers, std::size_t silent_up_count);
+
   // Adds the migration sources that represent the slots of `joining_nodes` to `answers`, and removes those nodes. Their
   // own records are added too, because they may have voted.
   template <typename Request>
@@ -160,6 +164,10 @@ class GroupMerger {
   absl::btree_set<GroupId> disputed_groups_;           // Their merges wait for every member that answers.
   absl::btree_set<GroupId> short_groups_;              // A round of their last merge had less than a commit quorum.
   absl::btree_map<Version, TimePoint> abandon_times_;  // When the node's own records first looked abandoned.
+
+  // By group: the group epoch and the time of its first merge in which the members that did not answer were down.
+  absl::btree_map<GroupId, std::pair<Epoch, TimePoint>> lease_wait_starts_;
+
   TimePoint turn_time_ = TimePoint::min();
   TimePoint urgent_turn_time_ = TimePoint::min();
   std::size_t replay_count_ = 0;

@@ -58,7 +58,8 @@ class PageCalls {
     const auto is_responsive = [&](const PendingCall& call) {
       return maps_.get_node_peer(call.second).check_responsive(std::max(timeout, 2 * transfer_time));
     };
-    return now - start_time_ < kMaxQueuedPageCount * transfer_time && std::ranges::any_of(pending_calls_, is_responsive);
+    return now - start_time_ < kMaxQueuedPageCount * transfer_time &&
+           std::ranges::any_of(pending_calls_, is_responsive);
   }
 
   MapClient& maps_;

@@ -52,9 +52,10 @@ class SourceCount {
   }
 
   // Whether they also include a holder of every acknowledged record if all restarted ones were rolled back.
-  [[nodiscard]] bool is_sufficient() const {
-    return has_read_quorum() && get_count(MemberState::kSynced) > kGroupSize - kCommitQuorum;
-  }
+  [[nodiscard]] bool is_sufficient() const { return has_read_quorum() && has_synced_holder(); }
+
+  // Whether a source that has caught up holds each record that a commit quorum has had.
+  [[nodiscard]] bool has_synced_holder() const { return get_count(MemberState::kSynced) > kGroupSize - kCommitQuorum; }
 
   // Whether a holder of every acknowledged record is among the sources if only the marked ones were rolled back.
   // Otherwise a silent member may have the only current volume, and no timeout ends the wait for it.

@@ -122,7 +122,7 @@ Result<Membership*> RecordService::find_key_voter(std::string_view key, Epoch gr
   if (accepts_joining) {
     Result<Membership*> member = node_.memberships.find_member(location.get_group(), group_epoch);
     if (member.ok() && (*member)->state == MemberState::kJoining &&
-        find_moving_shard_index(node_.maps.get_map(), location) == location.get_shard_index((*member)->slot))
+        find_last_voters(node_.maps.get_map(), location)[location.get_shard_index((*member)->slot)])
       return member;
   }
   return find_voter(location.get_group(), group_epoch);

@@ -31,7 +31,7 @@ class RecordService {
 
   [[nodiscard]] std::optional<Bytes> find_uncached_key(std::string_view key) const;
   [[nodiscard]] Result<Membership*> find_voter(GroupId group, Epoch group_epoch) const;
-  // With `accepts_joining`, the joining member of a moving slot counts as a voter too.
+  // With `accepts_joining`, a joining member counts as a voter too.
   [[nodiscard]] Result<Membership*> find_key_voter(std::string_view key, Epoch group_epoch, bool accepts_joining) const;
   [[nodiscard]] Status check_committable(const CommitRecord& request, Version latest) const;
 

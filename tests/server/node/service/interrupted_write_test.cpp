@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include "server/node/cluster_fixture.h"
 
@@ -379,8 +378,7 @@ TEST_F(InterruptedWriteTest, NoReadReturnsItFromSixRestartedHolders) {
 }
 
 // The joining member cannot tell whether the members with the higher record have had the lower one.
-using KnownIssueInterruptedWrite = InterruptedWriteTest;
-TEST_F(KnownIssueInterruptedWrite, TwoOfOneKeyDoNotKeepAReplacementFromVoting) {
+TEST_F(InterruptedWriteTest, TwoOfOneKeyDoNotStopTheWritesOfOtherKeys) {
   layout_ = {100, 4 * kKiB};
   for (const NodeId first_holder : {5, 7}) {
     CommitRecord commit = make_late_commit(keys_[0]);
@@ -396,7 +394,7 @@ TEST_F(KnownIssueInterruptedWrite, TwoOfOneKeyDoNotKeepAReplacementFromVoting) {
   run_for(10s);
   Status status;
   for (std::uint32_t key = 0; key < kKeyCount && status.ok(); ++key) status = client_->write_key(key, layout_);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()) << status, "status");
+  expect_ok(status);
 }
 
 class EvictedFenceTest : public InterruptedWriteTest {

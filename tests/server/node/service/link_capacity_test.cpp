@@ -91,7 +91,7 @@ TEST_F(LinkCapacityTest, JoiningMembersOnSlowLinksCopyEachRecordAboutOnce) {
     expect_ok(run_task(writer->commit(Bytes(kMetadataSize, 'm'), get_deadline())));
   }
   expect_whole();
-  for (NodeId node = 0; node < config_.node_count; ++node) {
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
     cluster_->get_node_process(node).set_link_capacity({.bits_per_second = 8e6, .queue_length = 1000});
     if (node % config_.zone_count == 0) kill_node(node);
   }
@@ -99,7 +99,7 @@ TEST_F(LinkCapacityTest, JoiningMembersOnSlowLinksCopyEachRecordAboutOnce) {
   const std::uint64_t initial_count = get_byte_count();
   run_for(2s);
   const auto has_caught_up = [&] {
-    for (NodeId node = 0; node < config_.node_count; ++node) {
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
       if (node % config_.zone_count != 0 && cluster_->get_node(node).get_stats().value().unsynced_group_count > 0)
         return false;
     }

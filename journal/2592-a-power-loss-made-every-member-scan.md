@@ -1,0 +1,26 @@
+# A power loss made every member scan its records
+
+core2-2 of [2200](2200-open-bugs-after-the-checks-of-0.7.0.md), **found by** the second independent check of the storage protocol. With 150,000 objects, reads failed for 20-35 s after all nodes had been killed during writes.
+`KnownIssueChangeReplay` had the same cause: a member scanned after the others had restarted during its outage.
+
+**Cause.** A merge finds a difference of the digests through the keys that changed last. Those were only in memory.
+
+| Option | Verdict |
+|---|---|
+| Refill the logs from the dirty-key queue | Not built. It is sorted by key, has every key since the last sweep, which in the failing test is all of them, and lacks deletes of keys without a local shard. |
+| Store each sealed chunk of a log | Not built. The members differ in the last commits, which are in no sealed chunk. |
+| Read RocksDB's log at the start | Not built. It is empty after a flush. |
+| A ring for each group | Not built. The first commit of each group after a start would have to read its position. |
+| One ring for the node, with an entry in the batch of each commit | Chosen. It overwrites, so it needs no collection. |
+
+The ring is only a hint: the digests still end each merge, so no rule of safety has changed. It starts at the finalization.
+
+**Wrong guess.** My first test passed without the fix. The gateway had survived, and [repeated its last commits](../docs/developers/protocol.md#rolled-back-volumes), which made the members equal.
+
+**Result.** For 4,000 further records, a member reads 2,326 more entries instead of 10,561, and that part ends at the size of the ring. `test_reads_resume_after_a_power_loss_during_writes`, which allows 6.5 s on real processes, passed in its one run.
+
+**Cost.** One more put for each commit, beside about seven. The ring takes about 5 MB, or 70 MB if all keys have the greatest length, and keeps the names of deleted keys until they are overwritten. A start reads all of it.
+
+**Limit.** A member that has missed over 65,536 commits of each other member still causes scans, if all of those restart before its return.
+
+**Tests.** `ChangeReplayTest.NoMemberScansAfterAllHaveCrashedDuringWrites` and `NoMemberScansAfterTheOthersHaveRestarted`. Both failed without the ring.

@@ -1,0 +1,39 @@
+# Writes waited for a joining member's copy
+
+Three known issues of 0.7.0, which [1761](1761-zones-and-temporary-members.md) and [2000](2000-three-losses-revived-an-interrupted-write.md) had left open.
+
+| Row | Found by | How it showed | Cause |
+|---|---|---|---|
+| J21 | The benchmark of a zone's loss | Writes waited 8-14 s with a million records, and an estimated tens of minutes at the full size. | Six members were left, and the seventh voted only after its copy. |
+| F2 | The campaign's part `zones` | A group stayed unavailable if two members restarted together before that vote. | Both might have been rolled back, and the other four were no read quorum. |
+| `KnownIssueInterruptedWrite` | A review of the rules for abandoned records | One key with two interrupted writes stopped the writes of its group. | The joining member could not decide that key, and so never voted. |
+
+## The fix
+**Every joining member may give the seventh vote**, as that of a move [already did](922-votes-of-a-joining-member.md). At most two members that have caught up lack such a record, which is all that the merges, the salvage and the rule for abandoned records rely on.
+
+1761 had rejected this, because two more losses then leave four members that can answer, and the joining one could not catch up from four. So the second part was needed: **a merge can do without a read quorum.**
+The read quorum had two jobs there:
+
+| Job | What does it now |
+|---|---|
+| To include a holder of every record that a read has returned | A read now needs a record that seven members have had, so any three that have caught up include one. |
+| To leave no five members that still serve an earlier group epoch | Five sources still do that, whether or not some were rolled back. With four, the member waits 5.5 s from when the silent ones are down, so that one of the other five has no lease. |
+
+Both parts start at the finalization, because a gateway of 0.7.0 may return a record that only five members have.
+
+| Option | Verdict |
+|---|---|
+| Count joining members among the five that refuse the earlier epoch | My first design. They are no members of that epoch. `SHORT_MERGE_IGNORES_LEASES` in `spec/read_quorum.pml` shows the stale read. |
+| Allow a restarted member among four sources | It may have a deleted record, and three others cannot prove that (`RESTARTED_AMONG_FOUR` in `spec/catch_up.pml`). |
+| The last vote only for temporary members | Not built. Writes would stop again when the zone goes out before the copy has ended, and a third failed disk would still stop them. |
+| Let a member abstain on single keys | Not built. Every lookup and listing would have to check a list, and the last vote already keeps the group writable. |
+
+## Cost and limits
+- A write that is acknowledged during the copy is safe on four members after two more losses, but its group serves no read until the copy has ended. Before, the write would have waited, and the group would not have served again without the operator.
+- The five members of the known issue on stopped clocks need no longer be declared lost for a stale read. It suffices that they are down, and that one has been replaced.
+- With four members down, writes still wait for one copy. A member that cannot decide a key stays joining until a silent one returns or goes out.
+- Such a commit takes one more round trip in each of its two rounds.
+
+## Tests
+`UnfinishedCopyTest.*`, `ZoneTest.Two*MayRestartTogetherBeforeTheTemporaryOneVotes` and `InterruptedWriteTest.TwoOfOneKeyDoNotStopTheWritesOfOtherKeys`. The part `zones` no longer waives its required write, and has a further run in which
+no merge succeeds for some seconds, and two more nodes then stop. `spec/temporary_member.pml` has both rules.
