@@ -97,6 +97,9 @@ class Volume {
   // Grows as blocking calls progress, so it tells a long job from a hung one.
   [[nodiscard]] virtual std::uint64_t get_progress_count() const = 0;
 
+  // The total time that reads have taken before they failed.
+  [[nodiscard]] virtual Duration get_failed_read_time() const = 0;
+
   // Volumes with the same file system id share their free bytes.
   virtual std::uint64_t get_free_bytes() = 0;
   [[nodiscard]] virtual std::uint64_t get_file_system_id() const = 0;

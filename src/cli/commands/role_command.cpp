@@ -1,6 +1,9 @@
 #include "cli/commands/role_command.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
+
+#include <csignal>
 
 #include "cli/cluster/empty_disk.h"
 #include "cli/commands/command.h"
@@ -47,6 +50,14 @@ Status run_controller(const std::filesystem::path& config_file) {
 Task<> stop_at_fatal_error(RealRuntime& runtime, const Node& node) {
   while (node.get_fatal_error().ok()) co_await sleep_until(runtime, runtime.get_next_tick(250ms));
   runtime.stop();
+}
+
+// Closing the storage waits for the running jobs of its volumes, which never end on a hung device. A node survives a
+// crash at any point, so it can exit without them.
+void limit_exit_duration(bool is_success) {
+  constexpr unsigned kExitTimeoutSeconds = 5;
+  (void)std::signal(SIGALRM, is_success ? +[](int) { _exit(kExitSuccess); } : +[](int) { _exit(kExitFailure); });
+  alarm(kExitTimeoutSeconds);
 }
 
 // Storage that this process reopens, or that a later one finds, is not declared.
@@ -151,7 +162,9 @@ Status run_node(const std::filesystem::path& config_file, bool is_empty_disk) {
   const std::string address = (*node)->get_address();
   Status status = serve_until_stopped(runtime, monitoring::make_routes(**node), file->monitoring,
                                       address.empty() ? "no node port until its volume has space" : address);
-  return status.ok() ? (*node)->get_fatal_error() : status;
+  status.Update((*node)->get_fatal_error());
+  limit_exit_duration(status.ok());
+  return status;
 }
 
 void add_gateway_command(CLI::App& program) {

@@ -7,10 +7,11 @@
 
 namespace tierq {
 
-WorkerPool::WorkerPool(EventLoop& loop, std::size_t max_thread_count, Duration idle_timeout)
+WorkerPool::WorkerPool(EventLoop& loop, std::size_t max_thread_count, Duration idle_timeout, DescriptorTable table)
     : loop_(loop),
       max_thread_count_(max_thread_count),
       idle_timeout_(idle_timeout),
+      table_(table),
       idle_timer_(loop.get_timers(), [this] { end_idle_threads(); }),
       retry_timer_(loop.get_timers(), [this] { start_thread_if_needed(); }) {}
 
@@ -22,7 +23,7 @@ void WorkerPool::submit_job(absl::AnyInvocable<void()> job, absl::AnyInvocable<v
 void WorkerPool::start_thread_if_needed() {
   constexpr Duration kRetryDelay = 10ms;
   if (!waiting_.empty() && idle_.empty() && threads_.size() < max_thread_count_) {
-    std::unique_ptr<WorkerThread> thread = WorkerThread::try_create(loop_);
+    std::unique_ptr<WorkerThread> thread = WorkerThread::try_create(loop_, table_);
     if (!thread) {
       retry_timer_.start_at(read_boot_clock() + kRetryDelay);
       return;

@@ -13,10 +13,13 @@ namespace tierq {
 // Destruction is as for `WorkerThread`.
 class WorkerPool {
  public:
-  WorkerPool(EventLoop& loop, std::size_t max_thread_count, Duration idle_timeout);
+  WorkerPool(EventLoop& loop, std::size_t max_thread_count, Duration idle_timeout,
+             DescriptorTable table = DescriptorTable::kShared);
 
   // `job` runs on a worker thread, and then `on_done` on the event loop. `on_done` may destroy this object.
   void submit_job(absl::AnyInvocable<void()> job, absl::AnyInvocable<void()> on_done);
+
+  [[nodiscard]] EventLoop& get_loop() const { return loop_; }
 
  private:
   void start_thread_if_needed();
@@ -26,6 +29,7 @@ class WorkerPool {
   EventLoop& loop_;
   std::size_t max_thread_count_;
   Duration idle_timeout_;
+  DescriptorTable table_;
   std::deque<std::pair<absl::AnyInvocable<void()>, absl::AnyInvocable<void()>>> waiting_;  // Bounded by the callers.
   std::vector<WorkerThread*> idle_;                                                        // A stack.
   std::size_t min_idle_count_ = 0;  // Since `idle_timer_` was started.

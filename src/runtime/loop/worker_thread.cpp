@@ -1,6 +1,7 @@
 #include "runtime/loop/worker_thread.h"
 
 #include <sys/eventfd.h>
+#include <unistd.h>
 
 #include <boost/asio/post.hpp>
 #include <boost/system/system_error.hpp>
@@ -12,12 +13,22 @@ namespace {
 
 FileDescriptor open_notifier() { return FileDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)); }
 
+// Leaves the calling thread only the standard streams and `kept_descriptor`.
+void unshare_descriptors(unsigned kept_descriptor) {
+  if (close_range(kept_descriptor + 1, ~0U, CLOSE_RANGE_UNSHARE) == 0)
+    close_range(STDERR_FILENO + 1, kept_descriptor - 1, 0);
+}
+
 }  // namespace
 
-std::unique_ptr<WorkerThread> WorkerThread::try_create(EventLoop& loop) {
+std::unique_ptr<WorkerThread> WorkerThread::try_create(EventLoop& loop, DescriptorTable table) {
   FileDescriptor notifier = open_notifier();
+  if (!notifier.is_open()) return nullptr;
   try {
-    return std::unique_ptr<WorkerThread>(notifier.is_open() ? new WorkerThread(loop, std::move(notifier)) : nullptr);
+    std::unique_ptr<WorkerThread> worker(new WorkerThread(loop, std::move(notifier)));
+    if (table == DescriptorTable::kPrivate)
+      boost::asio::post(worker->thread_, [descriptor = worker->get_descriptor()] { unshare_descriptors(descriptor); });
+    return worker;
   } catch (const boost::system::system_error&) {
     return nullptr;
   }

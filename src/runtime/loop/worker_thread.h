@@ -9,6 +9,11 @@
 
 namespace tierq {
 
+// A thread that waits for a hung device outlives its process, even after SIGKILL. If it shares the process's descriptor
+// table, the process's locks and ports stay taken. The jobs of a thread with a private table cannot use the process's
+// descriptors, except through `/proc/self/fd`.
+enum class DescriptorTable : std::uint8_t { kShared, kPrivate };
+
 // Runs blocking calls off the event loop, one at a time and in order. Destruction waits for the running job, and drops
 // the other jobs and all completion callbacks.
 class WorkerThread final : private EventSource {
@@ -18,7 +23,7 @@ class WorkerThread final : private EventSource {
   explicit WorkerThread(EventLoop& loop);
 
   // Returns null in that case.
-  static std::unique_ptr<WorkerThread> try_create(EventLoop& loop);
+  static std::unique_ptr<WorkerThread> try_create(EventLoop& loop, DescriptorTable table = DescriptorTable::kShared);
 
   // `job` runs on the worker thread, and then `on_done` on the event loop. `on_done` may destroy this object.
   void submit_job(absl::AnyInvocable<void()> job, absl::AnyInvocable<void()> on_done);

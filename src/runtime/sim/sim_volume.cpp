@@ -40,8 +40,9 @@ class SimVolume::File final : public VolumeFile {
 
   Result<Bytes> read_uncached(std::uint64_t offset, std::uint64_t size) override {
     const SimDirectory& directory = volume_.get_directory();
-    if (!directory.read_error.ok() && name_.ends_with(directory.read_error_suffix)) return directory.read_error;
-    return file_.read(offset, size);
+    if (directory.read_error.ok() || !name_.ends_with(directory.read_error_suffix)) return file_.read(offset, size);
+    volume_.failed_read_time_ += directory.read_error_delay;
+    return directory.read_error;
   }
 
   Status write(std::uint64_t offset, std::span<const Buffer> buffers) override {
@@ -197,11 +198,24 @@ void SimVolume::start_write() {
 }
 
 void SimVolume::finish_write() {
-  auto [job, on_done] = std::move(writes_.front());
+  const Duration earlier_time = failed_read_time_;
+  std::exchange(writes_.front().first, [] {})();
+  if (failed_read_time_ > earlier_time) {
+    error_end_time_ = runtime_.now() + (failed_read_time_ - earlier_time);
+    write_timer_.start_at(error_end_time_);
+    return;
+  }
+  Job on_done = std::move(writes_.front().second);
   writes_.pop_front();
-  job();
   if (!writes_.empty()) start_write();
   on_done();
+}
+
+std::uint64_t SimVolume::get_progress_count() const { return get_failed_read_time() / 1s; }
+
+Duration SimVolume::get_failed_read_time() const {
+  const TimePoint now = runtime_.now();
+  return failed_read_time_ - (std::max(error_end_time_, now) - now);
 }
 
 void SimVolume::submit_read(Job job, Job on_done) { reads_.spawn(run_read(std::move(job), std::move(on_done))); }

@@ -20,6 +20,7 @@ struct SimDirectory {
   Duration next_read_delay{};                   // Added to the next read job, as by a slow sector.
   Status read_error;  // Unless OK, the result of every read of a file whose name has the suffix.
   std::string read_error_suffix;
+  Duration read_error_delay{};                  // What each such read adds to its job, if that is a write job.
   Status write_error;                           // Unless OK, the result of every change.
   std::optional<std::uint64_t> capacity_bytes;  // Without a value, the directory shares the space of its `SimDisk`.
   bool can_punch_holes = true;
@@ -45,7 +46,8 @@ class SimVolume final : public Volume {
   void submit_read(Job job, Job on_done) override;
   std::optional<SharedView> find_cached_range(const std::string& name, std::uint32_t offset,
                                               std::uint32_t size) override;
-  [[nodiscard]] std::uint64_t get_progress_count() const override { return 0; }
+  [[nodiscard]] std::uint64_t get_progress_count() const override;
+  [[nodiscard]] Duration get_failed_read_time() const override;
   std::uint64_t get_free_bytes() override;
   [[nodiscard]] std::uint64_t get_size_bytes() const override;
   [[nodiscard]] std::uint64_t get_file_system_id() const override;
@@ -85,6 +87,8 @@ class SimVolume final : public Volume {
   bool has_lost_power_ = false;
   std::deque<std::pair<Job, Job>> writes_;
   Timer write_timer_;
+  Duration failed_read_time_{};                  // Includes that of the whole current job.
+  TimePoint error_end_time_ = TimePoint::min();  // The current job has run, and its failed reads last until then.
   TaskScope reads_;
 };
 

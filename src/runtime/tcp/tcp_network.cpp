@@ -31,6 +31,9 @@ class TcpNetwork::TcpListener final : public Listener, private EventSource {
         on_accept_(std::move(on_accept)),
         retry_timer_(network.loop_.get_timers(), [this] { set_watched_events(EPOLLIN); }) {}
 
+  // Frees the port even if a worker thread that is starting has a duplicate of the socket.
+  ~TcpListener() override { shutdown(get_descriptor(), SHUT_RDWR); }
+
   Status bind_endpoint(Endpoint endpoint) {
     Result<FileDescriptor> socket = open_listening_socket(endpoint);
     if (!socket.ok()) return socket.status();

@@ -9,6 +9,7 @@
 #include <array>
 #include <atomic>
 #include <climits>
+#include <cstdio>
 #include <deque>
 #include <memory>
 
@@ -56,7 +57,7 @@ Status convert_errno(int error, const std::string& path) {
 
 class FileVolume final : public ClosableVolume {
  public:
-  FileVolume(const VolumeLocation& location, TimerQueue& timers, WorkerPool& workers);
+  FileVolume(const VolumeLocation& location, WorkerPool& workers);
 
   Result<std::unique_ptr<VolumeFile>> open_file(const std::string& name) override { return open_with_flags(name, 0); }
   Status create_file(const std::string& name, std::string_view content) override;
@@ -67,6 +68,7 @@ class FileVolume final : public ClosableVolume {
   void submit_write(Job job, Job on_done) override { submit_job(writes_, std::move(job), std::move(on_done)); }
   void submit_read(Job job, Job on_done) override { submit_job(reads_, std::move(job), std::move(on_done)); }
   [[nodiscard]] std::uint64_t get_progress_count() const override { return progress_count_; }
+  [[nodiscard]] Duration get_failed_read_time() const override { return Duration(failed_read_ticks_); }
   std::uint64_t get_free_bytes() override;
   [[nodiscard]] std::uint64_t get_file_system_id() const override { return device_id_; }
   [[nodiscard]] std::uint64_t get_size_bytes() const override { return size_bytes_; }
@@ -74,7 +76,7 @@ class FileVolume final : public ClosableVolume {
 
   std::optional<SharedView> find_cached_range(const std::string& name, std::uint32_t offset,
                                               std::uint32_t size) override {
-    return open_status_.ok() ? cached_files_.find_file_range(name, offset, size) : std::nullopt;
+    return is_usable() ? cached_files_.find_file_range(name, offset, size) : std::nullopt;
   }
 
   // The status of the system call on the file `name` that has just returned `result`.
@@ -87,13 +89,26 @@ class FileVolume final : public ClosableVolume {
     return status;
   }
 
+  // As pread(2).
+  ssize_t read_file(const FileDescriptor& file, void* buffer, std::size_t size, std::uint64_t offset) {
+    const TimePoint start_time = read_boot_clock();
+    const ssize_t count = pread(file.get(), buffer, size, static_cast<off_t>(offset));
+    if (count < 0) failed_read_ticks_ += (read_boot_clock() - start_time).count();
+    return count;
+  }
+
  private:
   struct JobQueue {
     std::size_t free_thread_count = 0;
     std::deque<std::pair<Job, Job>> waiting;  // Bounded by the callers.
   };
 
-  Status open_directory(const VolumeLocation& location);
+  [[nodiscard]] bool is_usable() const { return !is_closed_ && open_status_ && open_status_->ok(); }
+  [[nodiscard]] std::string get_path(const std::string& name) const { return pinned_path_ + "/" + name; }
+  Status check_open();
+  Result<FileDescriptor> open_directory() const;
+  Status pin_directory();
+  void start_opening();
   Result<std::unique_ptr<VolumeFile>> open_with_flags(const std::string& name, int flags);
   Result<std::unique_ptr<VolumeFile>> write_new_file(const std::string& name, VolumeFile::Buffer content);
   void submit_job(JobQueue& queue, Job job, Job on_done);
@@ -101,11 +116,16 @@ class FileVolume final : public ClosableVolume {
   void probe_space();
   void release_if_idle();
 
-  std::string name_;
+  const VolumeLocation location_;
+  const std::string name_;
+
+  // The event loop changes these only while no job runs.
   FileDescriptor directory_;
+  std::string pinned_path_;            // Of `directory_`, which a job's thread does not have.
+  std::optional<Status> open_status_;  // Without a value until the opening has ended.
+
   std::uint64_t device_id_ = 0;
   std::uint64_t size_bytes_ = 0;
-  Status open_status_;
   WorkerPool& workers_;
   CachedFiles cached_files_;
   JobQueue writes_{.free_thread_count = 1};
@@ -113,7 +133,10 @@ class FileVolume final : public ClosableVolume {
   std::atomic<std::uint64_t> progress_count_ = 0;
   std::atomic<bool> lacks_space_ = false;
   TimePoint space_probe_time_;
-  bool is_closed_ = false;
+  std::atomic<Duration::rep> failed_read_ticks_ = 0;
+  std::atomic<bool> is_closed_ = false;
+  bool is_opening_ = false;
+  std::unique_ptr<WorkerThread> closer_;  // Exists while it closes the directory.
 };
 
 class OpenFile final : public VolumeFile {
@@ -127,7 +150,7 @@ class OpenFile final : public VolumeFile {
     Bytes bytes(size, '\0');
     std::size_t position = 0;
     for (ssize_t count = 1; count > 0 && position < size; position += count) {
-      count = pread(file_.get(), &bytes[position], size - position, static_cast<off_t>(offset + position));
+      count = volume_.read_file(file_, &bytes[position], size - position, offset + position);
       if (Status status = check_call(count); !status.ok()) return status;
     }
     bytes.resize(position);
@@ -212,7 +235,7 @@ class OpenFile final : public VolumeFile {
 
     const int flags = fcntl(file_.get(), F_GETFL);
     if (fcntl(file_.get(), F_SETFL, flags | O_DIRECT) != 0) drop_cached_range(begin, block_bytes);
-    const ssize_t count = pread(file_.get(), blocks, block_bytes, static_cast<off_t>(begin));
+    const ssize_t count = volume_.read_file(file_, blocks, block_bytes, begin);
     Status status = count < 0 && errno == EINVAL
                         ? absl::UnimplementedError(name_ + " refuses direct reads of 4 KiB blocks")
                         : check_call(count);
@@ -229,21 +252,54 @@ class OpenFile final : public VolumeFile {
   FileDescriptor file_;
 };
 
-FileVolume::FileVolume(const VolumeLocation& location, TimerQueue& timers, WorkerPool& workers)
-    : name_(location.name.empty() ? location.directory.string() : location.name),
-      open_status_(open_directory(location)),
+FileVolume::FileVolume(const VolumeLocation& location, WorkerPool& workers)
+    : location_(location),
+      name_(location.name.empty() ? location.directory.string() : location.name),
       workers_(workers),
-      cached_files_(directory_, timers, kMaxCachedFileCount) {}
+      cached_files_(directory_, workers.get_loop().get_timers(), kMaxCachedFileCount, [&workers](auto mapping) {
+        workers.submit_job([mapping = std::move(mapping)]() mutable { mapping.reset(); }, [] {});
+      }) {
+  if (location.is_failed) open_status_ = absl::DataLossError("the configuration marks it as failed");
+}
 
-Status FileVolume::open_directory(const VolumeLocation& location) {
-  if (location.is_failed) return absl::DataLossError("the configuration marks it as failed");
-  int error = location.creates_directory ? create_store_directory(location.directory).value() : 0;
-  if (error == 0) directory_ = FileDescriptor(open(location.directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  struct stat info{};
-  if (error == 0 && (!directory_.is_open() || fstat(directory_.get(), &info) != 0)) error = errno;
+// Only a blocking call outside a job can find the opening unfinished.
+Status FileVolume::check_open() {
+  if (is_closed_) return absl::DataLossError("the volume is closed");
+  if (!open_status_) open_status_ = pin_directory();
+  return *open_status_;
+}
+
+// The job waits for the device, and leaves the path in the kernel's caches for the event loop.
+void FileVolume::start_opening() {
+  if (std::exchange(is_opening_, true)) return;
+  const auto status = std::make_shared<Status>();
+  workers_.submit_job([this, status] { *status = open_directory().status(); },
+                      [this, status] {
+                        if (!open_status_) open_status_ = status->ok() && !is_closed_ ? pin_directory() : *status;
+                        start_jobs(writes_);
+                        start_jobs(reads_);
+                      });
+}
+
+Result<FileDescriptor> FileVolume::open_directory() const {
+  int error = location_.creates_directory ? create_store_directory(location_.directory).value() : 0;
+  if (error == 0) {
+    FileDescriptor directory(open(location_.directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+    if (directory.is_open()) return directory;
+    error = errno;
+  }
   if (error == ENOENT) return absl::NotFoundError("the directory does not exist");
   if (error == EACCES || error == ENOTDIR) return absl::FailedPreconditionError(std::generic_category().message(error));
-  if (error != 0) return convert_errno(error, name_);
+  return convert_errno(error, name_);
+}
+
+Status FileVolume::pin_directory() {
+  Result<FileDescriptor> directory = open_directory();
+  if (!directory.ok()) return directory.status();
+  directory_ = std::move(*directory);
+  pinned_path_ = get_descriptor_path(directory_);
+  struct stat info{};
+  if (fstat(directory_.get(), &info) != 0) return convert_errno(errno, name_);
   device_id_ = info.st_dev;
   size_bytes_ = get_file_system_size_bytes(directory_);
   if (flock(directory_.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK)
@@ -253,9 +309,9 @@ Status FileVolume::open_directory(const VolumeLocation& location) {
 
 // A read must not update the access time, which would be a write. Only the file's owner may ask for that.
 Result<std::unique_ptr<VolumeFile>> FileVolume::open_with_flags(const std::string& name, int flags) {
-  if (!open_status_.ok()) return open_status_;
+  if (Status status = check_open(); !status.ok()) return status;
   const auto open_at = [&](int more_flags) {
-    return openat(directory_.get(), name.c_str(), flags | more_flags | O_CLOEXEC, S_IRUSR | S_IWUSR);
+    return open(get_path(name).c_str(), flags | more_flags | O_CLOEXEC, S_IRUSR | S_IWUSR);
   };
   int descriptor = open_at(O_RDWR | O_NOATIME);
   if (descriptor < 0 && errno == EPERM) descriptor = open_at(O_RDWR);
@@ -280,25 +336,23 @@ Status FileVolume::create_file(const std::string& name, std::string_view content
   } else {
     const std::string temporary_name = name + ".tmp";
     status = write_new_file(temporary_name, {content}).status();
-    if (status.ok())
-      status = check_call(renameat(directory_.get(), temporary_name.c_str(), directory_.get(), name.c_str()), name);
+    if (status.ok()) status = check_call(rename(get_path(temporary_name).c_str(), get_path(name).c_str()), name);
   }
-  return status.ok() ? check_call(fsync(directory_.get()), name) : status;
+  return status.ok() ? check_call(sync_directory(pinned_path_) ? 0 : -1, name) : status;
 }
 
 Status FileVolume::remove_file(const std::string& name) {
-  if (!open_status_.ok()) return open_status_;
-  const Status status = check_call(unlinkat(directory_.get(), name.c_str(), 0), name);
+  if (Status status = check_open(); !status.ok()) return status;
+  const Status status = check_call(unlink(get_path(name).c_str()), name);
   if (absl::IsNotFound(status)) return absl::OkStatus();
-  return status.ok() ? check_call(fsync(directory_.get()), name) : status;
+  return status.ok() ? check_call(sync_directory(pinned_path_) ? 0 : -1, name) : status;
 }
 
 Result<absl::btree_map<std::string, std::uint64_t>> FileVolume::list_file_sizes() {
-  if (!open_status_.ok()) return open_status_;
+  if (Status status = check_open(); !status.ok()) return status;
   absl::btree_map<std::string, std::uint64_t> sizes;
   std::error_code error;
-  for (std::filesystem::directory_iterator entry(get_descriptor_path(directory_), error), end; entry != end;
-       entry.increment(error)) {
+  for (std::filesystem::directory_iterator entry(pinned_path_, error), end; entry != end; entry.increment(error)) {
     ++progress_count_;
     if (!entry->is_regular_file(error) && !error) continue;
     if (!error) sizes[entry->path().filename().string()] = entry->file_size(error);
@@ -310,9 +364,10 @@ Result<absl::btree_map<std::string, std::uint64_t>> FileVolume::list_file_sizes(
 
 // Some file systems do not show their holes, and others update a file's count of blocks late. Either sign suffices.
 Status FileVolume::check_hole_punching() {
+  if (Status status = check_open(); !status.ok()) return status;
   const auto count_blocks = [&] {
     struct stat info{};
-    return fstatat(directory_.get(), kProbeName, &info, 0) == 0 ? info.st_blocks : 0;
+    return stat(get_path(kProbeName).c_str(), &info) == 0 ? info.st_blocks : 0;
   };
   const auto file = write_new_file(kProbeName, {Bytes(3 * kVolumeBlockSize, 'p')});
   const std::int64_t block_count = count_blocks();
@@ -322,13 +377,13 @@ Status FileVolume::check_hole_punching() {
       (*file)->list_data_ranges().value_or(std::vector<VolumeFile::Range>()).size() < 2) {
     status = absl::UnimplementedError("a hole of 4 KiB frees no block");
   }
-  unlinkat(directory_.get(), kProbeName, 0);
+  unlink(get_path(kProbeName).c_str());
   return status;
 }
 
 void FileVolume::submit_job(JobQueue& queue, Job job, Job on_done) {
   queue.waiting.emplace_back(std::move(job), std::move(on_done));
-  start_jobs(queue);
+  open_status_ ? start_jobs(queue) : start_opening();
 }
 
 void FileVolume::start_jobs(JobQueue& queue) {
@@ -351,16 +406,29 @@ void FileVolume::close() {
   release_if_idle();
 }
 
-// A running job reads `directory_` and `open_status_`.
+// A running job uses `pinned_path_`. Closing the last descriptor of a lazily unmounted file system unmounts it, which
+// waits for the device. So `closer_` holds the directory while the event loop closes its own descriptor.
 void FileVolume::release_if_idle() {
-  if (!is_closed_ || writes_.free_thread_count + reads_.free_thread_count < kMaxVolumeThreadCount) return;
-  open_status_ = absl::DataLossError("the volume is closed");
-  directory_ = FileDescriptor();
+  if (!is_closed_ || !directory_.is_open() || closer_ ||
+      writes_.free_thread_count + reads_.free_thread_count < kMaxVolumeThreadCount)
+    return;
+  flock(directory_.get(), LOCK_UN);
   cached_files_.close_files();
+  closer_ = WorkerThread::try_create(workers_.get_loop(), DescriptorTable::kPrivate);
+  if (!closer_) {
+    directory_ = FileDescriptor();
+    return;
+  }
+  const auto descriptor = std::make_shared<int>();
+  closer_->submit_job([this, descriptor] { *descriptor = open(pinned_path_.c_str(), O_PATH | O_CLOEXEC); },
+                      [this, descriptor] {
+                        directory_ = FileDescriptor();
+                        closer_->submit_job([descriptor] { ::close(*descriptor); }, [this] { closer_.reset(); });
+                      });
 }
 
 std::uint64_t FileVolume::get_free_bytes() {
-  const std::uint64_t free_bytes = open_status_.ok() ? get_file_system_free_bytes(directory_) : 0;
+  const std::uint64_t free_bytes = is_usable() ? get_file_system_free_bytes(directory_) : 0;
   if (!lacks_space_) return free_bytes;
   if (free_bytes >= kSpaceProbeSize && read_boot_clock() >= space_probe_time_) probe_space();
   return 0;
@@ -372,7 +440,7 @@ void FileVolume::probe_space() {
   submit_write(
       [this] {
         const bool has_space = write_new_file(kProbeName, {Bytes(kSpaceProbeSize, 'p')}).ok();
-        unlinkat(directory_.get(), kProbeName, 0);
+        unlink(get_path(kProbeName).c_str());
         lacks_space_ = !has_space;
       },
       [this] { space_probe_time_ = read_boot_clock() + kSpaceProbeInterval; });
@@ -380,9 +448,8 @@ void FileVolume::probe_space() {
 
 }  // namespace
 
-std::unique_ptr<ClosableVolume> open_file_volume(const VolumeLocation& location, TimerQueue& timers,
-                                                 WorkerPool& workers) {
-  return std::make_unique<FileVolume>(location, timers, workers);
+std::unique_ptr<ClosableVolume> open_file_volume(const VolumeLocation& location, WorkerPool& workers) {
+  return std::make_unique<FileVolume>(location, workers);
 }
 
 }  // namespace tierq

@@ -21,14 +21,14 @@ struct VolumeLocation {
 
 class ClosableVolume : public Volume {
  public:
-  // Drops the waiting jobs, and releases the directory once no job runs. Every later call then fails.
+  // Drops the waiting jobs, and releases the directory once no job runs. Every later call fails, also in such a job.
   virtual void close() = 0;
 };
 
-// Opens and locks the directory. If that fails, so does every call of the volume: with kNotFound if the directory is
-// missing, and with kFailedPrecondition if it is locked or inaccessible. The volume never touches what appears at the
-// path later. `workers` is destroyed first, so that no job is running when the volume is.
-std::unique_ptr<ClosableVolume> open_file_volume(const VolumeLocation& location, TimerQueue& timers,
-                                                 WorkerPool& workers);
+// The volume opens and locks the directory before its first job or blocking call. If that fails, so does every call:
+// with kNotFound if the directory is missing, and with kFailedPrecondition if it is locked or inaccessible. The volume
+// never touches what appears at the path later. `workers` is destroyed first, so that no job is running when the volume
+// is. Its threads may have private descriptor tables.
+std::unique_ptr<ClosableVolume> open_file_volume(const VolumeLocation& location, WorkerPool& workers);
 
 }  // namespace tierq

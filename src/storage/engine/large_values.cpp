@@ -197,7 +197,7 @@ std::optional<StoredValue> LargeValues::find_cached_value(std::string_view key, 
   std::optional<SharedView> range =
       cached_.find_file_range(ValueLog::get_file_name(extent.segment), extent.offset, extent.size);
   if (!range) return std::nullopt;
-  if (allows_file_range && !entry->trailer.empty() && extent.size >= kMinGatheredSize)
+  if (allows_file_range && range->file && !entry->trailer.empty() && extent.size >= kMinGatheredSize)
     return StoredValue{std::move(*range), entry->trailer};
   value.bytes.reserve(extent.size + entry->trailer.size());
   range->append_to(value.bytes);

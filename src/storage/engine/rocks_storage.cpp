@@ -188,7 +188,8 @@ class RocksStorage final : public Storage, private EventSource {
         block_cache_(std::move(block_cache)),
         rows_(layout.rows, layout.cache_size - (layout.cache_size / 4)),
         volume_locations_(std::move(layout.volumes)),
-        volume_workers_(runtime.get_event_loop(), kMaxVolumeCount * kMaxVolumeThreadCount, kReaderIdleTimeout),
+        volume_workers_(runtime.get_event_loop(), kMaxVolumeCount * kMaxVolumeThreadCount, kReaderIdleTimeout,
+                        DescriptorTable::kPrivate),
         readers_(runtime.get_event_loop(), kMaxReaderThreadCount, kReaderIdleTimeout),
         writer_(runtime.get_event_loop()) {
     block_cache_->measure_tables(*database_);
@@ -311,7 +312,7 @@ class RocksStorage final : public Storage, private EventSource {
       location.creates_directory = !is_read_only_;
       location.name = directory_->get_name() + suffix;
     }
-    volume = open_file_volume(location, get_loop().get_timers(), volume_workers_);
+    volume = open_file_volume(location, volume_workers_);
     return *volume;
   }
 

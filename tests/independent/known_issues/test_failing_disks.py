@@ -76,7 +76,6 @@ class FailingDiskTest(TmpfsTest):
             self.assertTrue(wait_until(lambda: self.get_disk_states()[1] == "up", max_outage),
                             f"disk 1 is not up for {max_outage} s: {self.cluster.read_log('node-0').splitlines()[-1]}")
 
-    @expect_failure
     def test_a_node_starts_beside_slow_read_errors(self):
         cluster = self.start_disks(600)
         self.restart_node()  # Frees the segment's padding, of which a start would read only a few blocks.
@@ -88,14 +87,12 @@ class FailingDiskTest(TmpfsTest):
         time.sleep(3)
         self.assert_other_disk_serves(0, max_outage=57)  # Until `out_timeout`.
 
-    @expect_failure
     def test_a_node_serves_beside_io_timeouts(self):
         self.start_disks(600)
         self.evict_segments()
         self.fault_path.write_text("15 read write")
         self.assert_other_disk_serves(75, max_outage=5)
 
-    @expect_failure
     def test_a_node_serves_after_the_lazy_unmount_of_a_replaced_disk(self):
         cluster = self.start_disks(50)
         self.detach_hung_disk()
@@ -105,7 +102,6 @@ class FailingDiskTest(TmpfsTest):
         self.fault_path.write_text("15 read write")
         self.assert_other_disk_serves(150)
 
-    @expect_failure
     def test_a_node_serves_while_it_attaches_a_hung_disk(self):
         cluster = self.start_disks(50, subdirectory="tierq")
         cluster.run_command("disk", "drain", 0, 0)
@@ -116,7 +112,6 @@ class FailingDiskTest(TmpfsTest):
         cluster.run_command("disk", "attach", 0, 0, check=False)
         self.assert_other_disk_serves(20)
 
-    @expect_failure
     def test_a_node_starts_beside_a_hung_disk(self):
         cluster = self.start_disks(50, subdirectory="tierq")
         cluster.stop_process("node-0")
@@ -126,7 +121,6 @@ class FailingDiskTest(TmpfsTest):
         time.sleep(20)
         self.assert_other_disk_serves(12)
 
-    @expect_failure
     def test_a_node_serves_beside_a_hung_probe_on_xfs(self):
         cluster = self.start_disks(0, "xfs", controller={"disk.io_time": "0.1ms", "disk.bandwidth": "2GB/s"})
         body, offsets = os.urandom(120 * KIB), []
@@ -153,7 +147,6 @@ class FailingDiskTest(TmpfsTest):
                 load.stop_requests()
             cluster.wait_until_ready("node-0")
 
-    @expect_failure
     def test_a_node_restarts_beside_a_hung_detached_disk(self):
         cluster = self.start_disks(50)
         self.detach_hung_disk()

@@ -53,6 +53,21 @@ TEST_F(DeviceTest, AHangFailsOneDiskUntilItRecovers) {
   read_all_keys();
 }
 
+TEST_F(DeviceTest, AHangThatEndsWithErrorsRestartsNoNode) {
+  start_cluster();
+  const DiskId disk{2, 1};
+  const Epoch boot_epoch = fetch_map().nodes[disk.node].boot_epoch;
+  set_slowdown(disk, 1e6);
+  ASSERT_TRUE(wait_until([&] { return !fetch_status().failed_disks.empty(); }, 15s));
+  Status& read_error = cluster_->get_node_disk(disk.node).get_directory(disk.index).read_error;
+  read_error = absl::DataLossError("Input/output error");
+  set_slowdown(disk, 1);
+  run_for(10s);
+  EXPECT_EQ(fetch_map().nodes[disk.node].boot_epoch, boot_epoch);
+  read_error = absl::OkStatus();
+  EXPECT_TRUE(wait_until([&] { return fetch_status().failed_disks.empty(); }, 10s));
+}
+
 TEST_F(DeviceTest, ReadErrorsFailOneIdleDisk) {
   config_.node.simulated_device.reset();
   start_cluster();

@@ -1,7 +1,9 @@
 #include "storage/engine/file_volume.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <semaphore>
@@ -142,6 +144,46 @@ TEST_F(FileVolumeTest, BlockedVolumeDelaysNoOther) {
   semaphore.release(std::ptrdiff_t{2} * kBlockedCount);
   store_.reset();
   storage_.reset();
+}
+
+// A job that hangs would otherwise keep the locks and ports of a killed process.
+TEST_F(FileVolumeTest, JobsHoldNoDescriptorOfTheProcess) {
+  open_store();
+  const FileDescriptor file(open(get_disk_path().c_str(), O_RDONLY | O_CLOEXEC));
+  const auto check_descriptor = [&](Volume& /*volume*/) -> Result<bool> { return fcntl(file.get(), F_GETFD) >= 0; };
+  EXPECT_FALSE(runtime_.run_task(await_job(runtime_, storage_->get_volume(0), check_descriptor)).value());
+}
+
+TEST_F(FileVolumeTest, DirectoryIsNotAccessedBeforeTheFirstJob) {
+  open_store();
+  const std::filesystem::path path = directory_.get_path() / "late";
+  storage_->reopen_volume(1, path);
+  Volume& volume = storage_->get_volume(1);
+  EXPECT_EQ(volume.get_free_bytes(), 0);
+  std::filesystem::create_directory(path);
+  EXPECT_EQ(runtime_.run_task(await_job(runtime_, volume, &inspect_volume)).status(), absl::OkStatus());
+  EXPECT_GT(volume.get_free_bytes(), 0);
+}
+
+// The last reference to a file system that was unmounted lazily waits for its device.
+TEST_F(FileVolumeTest, ClosingUnlocksAtOnceAndLeavesTheLastReferenceToAWorker) {
+  open_store();
+  const auto count_references = [&] {
+    std::size_t count = 0;
+    std::error_code error;
+    for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+      for (std::filesystem::directory_iterator entry(task.path() / "fd", error), end; entry != end;
+           entry.increment(error)) {
+        count += std::filesystem::read_symlink(*entry, error) == std::filesystem::canonical(get_disk_path()) ? 1 : 0;
+      }
+    }
+    return count;
+  };
+  store_.reset();
+  storage_->reopen_volume(0, get_disk_path());
+  EXPECT_GT(count_references(), 0);
+  EXPECT_EQ(flock(FileDescriptor(open(get_disk_path().c_str(), O_RDONLY | O_CLOEXEC)).get(), LOCK_EX | LOCK_NB), 0);
+  while (count_references() > 0) runtime_.run_task(sleep_for(runtime_, 1ms));
 }
 
 TEST_F(FileVolumeTest, NamesWhyADirectoryIsUnusable) {

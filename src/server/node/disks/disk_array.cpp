@@ -44,6 +44,9 @@ constexpr Duration kScrubTimeout = 24h;
 constexpr Duration kProbeTimeout = 2s;
 constexpr int kMaxFailedProbeCount = 4;
 
+// A device that ends its I/O with errors after a timeout has not recovered.
+constexpr int kRecoveryProbeCount = 2;
+
 // Half of the interval of the node's periodic work, whose CPU time and index writes a probe would otherwise measure.
 constexpr Duration kProbeDelay = 125ms;
 
@@ -482,12 +485,21 @@ void DiskArray::maintain_disk(std::uint8_t disk_index) {
     unit.failed = unit.has_hung = true;
     unit.disk->fail_io(IoKind::kWrite, absl::DataLossError("the disk has failed"));
   }
-  if (is_stalled(*unit.disk)) unit.disk->fail_io(IoKind::kRead, make_late_device_status());
+  if (is_stalled(*unit.disk)) {
+    unit.disk->fail_io(IoKind::kRead, make_late_device_status());
+    unit.passed_probe_count = 0;
+  } else if (unit.has_hung) {
+    start_probe(disk_index);
+  }
   if (is_failed(disk_index)) return;
   unit.is_volume_full = unit.shards->get_free_bytes() < min_free_bytes_;
   free_space(disk_index);
-  if (unit.is_probing || !unit.disk->needs_probe()) return;
-  unit.is_probing = true;
+  if (unit.disk->needs_probe()) start_probe(disk_index);
+}
+
+void DiskArray::start_probe(std::uint8_t disk_index) {
+  Unit& unit = units_[disk_index];
+  if (std::exchange(unit.is_probing, true)) return;
   const qos::Feedback feedback{.limit_delay = are_disks_modeled_ ? Duration::zero() : kProbeDelay};
   unit.disk->submit_io(
       IoKind::kRead,
@@ -505,6 +517,10 @@ void DiskArray::maintain_disk(std::uint8_t disk_index) {
 void DiskArray::finish_probe(std::uint8_t disk_index, const Status& status) {
   Unit& unit = units_[disk_index];
   unit.is_probing = false;
+  if (unit.has_hung) {
+    unit.passed_probe_count = status.ok() ? std::min(unit.passed_probe_count + 1, kRecoveryProbeCount) : 0;
+    return;
+  }
   if (status.ok()) unit.failed_probe_count = 0;
   if (!absl::IsDataLoss(status) || ++unit.failed_probe_count < kMaxFailedProbeCount) return;
   unit.failed_probe_count = 0;
@@ -549,7 +565,10 @@ std::uint64_t DiskArray::get_free_bytes(std::uint64_t reserve_bytes) const {
 }
 
 bool DiskArray::has_recovered_disk() const {
-  return std::ranges::any_of(units_, &Unit::has_hung) &&
+  const auto has_recovered = [](const Unit& unit) {
+    return unit.has_hung && unit.passed_probe_count == kRecoveryProbeCount;
+  };
+  return std::ranges::any_of(units_, has_recovered) &&
          std::ranges::none_of(units_, [](const Unit& unit) { return is_stalled(*unit.disk); });
 }
 

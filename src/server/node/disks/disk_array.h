@@ -94,7 +94,8 @@ class DiskArray {
   // second.
   void run_maintenance();
 
-  // True if a disk that has failed by hanging completes I/O again, and none hangs now. It stays failed in this array.
+  // True if a disk that has failed by hanging passes its probes again, and none hangs now. It stays failed in this
+  // array.
   [[nodiscard]] bool has_recovered_disk() const;
 
   // Fails the disk, and ends its I/O without waiting for the device. Reads may still wait for the index.
@@ -141,6 +142,7 @@ class DiskArray {
     bool has_hung = false;
     bool is_probing = false;
     int failed_probe_count = 0;  // In a row.
+    int passed_probe_count = 0;  // In a row, since the disk hung.
     bool is_freeing_space = false;
     bool is_volume_full = false;
     std::size_t loading_count = 0;  // Reads that have left the scheduler and wait for the storage.
@@ -190,6 +192,7 @@ class DiskArray {
   void mark_repair_bottlenecks();
   void update_repair_ceiling(Disk& disk);
   void maintain_disk(std::uint8_t disk_index);
+  void start_probe(std::uint8_t disk_index);
   void finish_probe(std::uint8_t disk_index, const Status& status);
   void free_space(std::uint8_t disk_index);
   void finish_load(std::uint64_t load_id, const Result<ShardView>& shard);

@@ -17,6 +17,10 @@ namespace {
 
 constexpr std::size_t kNoLimit = std::numeric_limits<std::size_t>::max();
 
+// The node's other disks wait for a recovery. This is half of the default `out_timeout`, and enough for a few bad
+// sectors, each of which a hard disk retries for 7 s.
+constexpr Duration kFailedReadBudget = 30s;
+
 // The page cache drops only whole folios.
 constexpr std::uint32_t kMaxFolioSize = 2 * kMiB;
 
@@ -124,7 +128,7 @@ class LogRecovery {
       auto scan_tail = [volume_id = state_.binding.volume_id, tail](Volume& volume) {
         return scan_durable_entries(volume, volume_id, tail.segment, tail.offset);
       };
-      const Result<SegmentScan> scan = co_await await_job(runtime_, volume_, scan_tail);
+      const Result<SegmentScan> scan = co_await await_job(runtime_, volume_, scan_tail, max_failed_read_time_);
       if (!scan.ok()) co_return scan.status();
       // An earlier start may have found garbage where another copy of the volume has entries.
       WriteBatch batch;
@@ -196,7 +200,7 @@ class LogRecovery {
     auto read_entry = [volume_id = state_.binding.volume_id, entry = entries.back()](Volume& volume) {
       return read_uncached_log_entry(volume, volume_id, entry.address, entry.id).status();
     };
-    co_return co_await await_job(runtime_, volume_, std::move(read_entry));
+    co_return co_await await_job(runtime_, volume_, std::move(read_entry), max_failed_read_time_);
   }
 
   Task<Status> check_segment(std::uint32_t segment) {
@@ -209,7 +213,7 @@ class LogRecovery {
     auto find_missing = [volume_id = state_.binding.volume_id, listed = std::move(*entries)](Volume& volume) mutable {
       return find_missing_entries(volume, volume_id, std::move(listed));
     };
-    const auto missing = co_await await_job(runtime_, volume_, std::move(find_missing));
+    const auto missing = co_await await_job(runtime_, volume_, std::move(find_missing), max_failed_read_time_);
     if (!missing.ok()) co_return missing.status();
     WriteBatch batch;
     for (const ListedEntry& entry : *missing) {
@@ -234,6 +238,7 @@ class LogRecovery {
   bool may_list_freed_entries_ =
       state_.binding.volume_id != 0 && (!state_.release_mark || state_.release_mark > state_.binding.release_number);
 
+  Duration max_failed_read_time_ = volume_.get_failed_read_time() + kFailedReadBudget;
   bool is_rebuilding_ = false;
   absl::btree_map<std::uint32_t, std::uint32_t> ends_;
 };

@@ -60,8 +60,10 @@ class VolumeJobs {
 
 // Awaits a write job that returns a `Status` or a `Result`. Fails with kDeadlineExceeded once the volume has made no
 // progress for 10 s, which is well below the time after which the cluster gives up a node that has not started.
+// It also does so once `Volume::get_failed_read_time` exceeds `max_failed_read_time`.
 template <typename Job>
-Task<std::invoke_result_t<Job&, Volume&>> await_job(Runtime& runtime, Volume& volume, Job job) {
+Task<std::invoke_result_t<Job&, Volume&>> await_job(Runtime& runtime, Volume& volume, Job job,
+                                                    Duration max_failed_read_time = Duration::max()) {
   constexpr Duration kHangTimeout = 10s;
   std::invoke_result_t<Job&, Volume&> result = absl::DeadlineExceededError("its I/O does not complete");
   Signal signal(runtime);
@@ -73,7 +75,10 @@ Task<std::invoke_result_t<Job&, Volume&>> await_job(Runtime& runtime, Volume& vo
   // Counts waits rather than time, so that a pause of the process is not taken for a hang.
   Duration stall{};
   for (std::uint64_t count = volume.get_progress_count(); stall < kHangTimeout;) {
-    if (co_await signal.wait_until(runtime.now() + 1s)) break;
+    const bool is_finished = co_await signal.wait_until(runtime.now() + 1s);
+    if (volume.get_failed_read_time() > max_failed_read_time)
+      co_return absl::DeadlineExceededError("its reads fail, and take too long to do so");
+    if (is_finished) break;
     const std::uint64_t earlier_count = std::exchange(count, volume.get_progress_count());
     stall = count == earlier_count ? stall + 1s : Duration::zero();
   }

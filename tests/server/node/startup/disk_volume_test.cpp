@@ -206,6 +206,19 @@ TEST_F(DiskVolumeTest, NodeStartsWithoutAHungVolumeLongBeforeItWouldBeOut) {
   EXPECT_TRUE(node.up && !node.disks[0].failed && node.disks[1].failed);
 }
 
+TEST_F(DiskVolumeTest, NodeStartsWithoutAVolumeWhoseReadsFailSlowly) {
+  start_cluster();
+  for (int round = 0; round < 10; ++round) write_all_keys();
+  run_for(1s);
+  get_directory(1).read_error = absl::DataLossError("Input/output error");
+  get_directory(1).read_error_suffix = ".shards";
+  get_directory(1).read_error_delay = 7s;
+  restart_node(0);
+  run_for(35s);
+  const NodeInfo node = fetch_map().nodes[0];
+  EXPECT_TRUE(node.up && !node.disks[0].failed && node.disks[1].failed);
+}
+
 TEST_F(DiskVolumeTest, UnwritableVolumeIsRefusedBeforeTheUpgradeIsFinalized) {
   config_.controller.initial_format_version = kPreviousFormatVersion;
   start_cluster();
