@@ -211,8 +211,10 @@ Task<Status> ObjectStore::restore_object(RequestContext context, Bytes key, Vers
   RedundancyCheck check(pipeline_->stripe_restorer, key, lookup->record);
   check.set_committed();
   check.discard_counts();
-  if (Status status = co_await check.add_parts(std::move(part_keys), stripe_timeout); !status.ok()) co_return status;
-  co_return co_await check.restore_redundancy({.io_class = requester->io_class, .deadline = kNever}, stripe_timeout);
+  const TimePoint deadline = std::max(context.deadline, context.max_deadline);
+  if (Status status = co_await check.add_parts(std::move(part_keys), stripe_timeout, deadline); !status.ok())
+    co_return status;
+  co_return co_await check.restore_redundancy({.io_class = requester->io_class, .deadline = deadline}, stripe_timeout);
 }
 
 Task<Result<Record>> ObjectStore::read_record(RequestContext context, Bytes key) {
@@ -248,8 +250,10 @@ Task<Status> ObjectStore::delete_object(RequestContext context, Bytes key) {
   const Cancellation::Guard guard(context.cancellation);
   Record tombstone = pipeline_->make_record(context, *previous);
   tombstone.metadata = context.tombstone_metadata;
-  if (context.make_tombstone_metadata != nullptr)
-    tombstone.metadata = context.make_tombstone_metadata(previous->record);
+  if (context.make_tombstone_metadata != nullptr) {
+    const Duration now = correct_wall_time(pipeline_->runtime.get_wall_time().time_since_epoch());
+    tombstone.metadata = context.make_tombstone_metadata(previous->record, now);
+  }
   if (*ticket) (*ticket)->record_blocked();
   if (Status status = co_await pipeline_->commit_record(key, tombstone, previous->record, context.deadline, nullptr,
                                                         context.cancellation, precondition ? &precondition : nullptr);
