@@ -2,8 +2,8 @@
 
 #include "server/s3/bucket/orphaned_objects.h"
 #include "server/s3/multipart/manifest_verifier.h"
+#include "server/s3/object/object_date.h"
 #include "server/s3/object/pipeline.h"
-#include "server/s3/request/conditions.h"
 #include "server/s3/request/error.h"
 #include "server/s3/s3_limits.h"
 #include "storage/protocol/refusal_retry.h"
@@ -69,6 +69,11 @@ TimePoint TenantStore::make_deadline() const {
   // A request that can still be refused gets its reply before the client gives up.
   if (!charged_) timeout = has_short_queue(delay) ? kClientReadTimeout : std::min(timeout, kClientReadTimeout);
   return std::min({options_.deadline, runtime_.now() + timeout, charged_ ? kNever : first_charge_deadline_});
+}
+
+Task<> TenantStore::delay_request(Duration delay) const {
+  if (has_client_deadline()) delay = std::clamp((options_.deadline - runtime_.now()) / 2, Duration{}, delay);
+  co_await sleep_for(runtime_, delay);
 }
 
 Status TenantStore::check_transfer_backlog() const {
