@@ -11,16 +11,17 @@ core2-2 of [2200](2200-open-bugs-after-the-checks-of-0.7.0.md), **found by** the
 | Store each sealed chunk of a log | Not built. The members differ in the last commits, which are in no sealed chunk. |
 | Read RocksDB's log at the start | Not built. It is empty after a flush. |
 | A ring for each group | Not built. The first commit of each group after a start would have to read its position. |
-| One ring for the node, with an entry in the batch of each commit | Chosen. It overwrites, so it needs no collection. |
+| One ring of 65,536 entries for the node, with an entry in the batch of each commit | Built first (b1f81c46). It needs no collection, but grew for hours on a quiet cluster, and each start read all of it. `OverwritingForAnHourGrows*` and `RestartReadsWhatChanged*` failed. |
+| One queue for the node, which each sweep truncates | Chosen. It keeps the newest 65,536 entries while a member is down, and a start reads no more than those. |
 
-The ring is only a hint: the digests still end each merge, so no rule of safety has changed. It starts at the finalization.
+The queue is only a hint: the digests still end each merge, so no rule of safety has changed. It starts at the finalization.
 
 **Wrong guess.** My first test passed without the fix. The gateway had survived, and [repeated its last commits](../docs/developers/protocol.md#rolled-back-volumes), which made the members equal.
 
-**Result.** For 4,000 further records, a member reads 2,326 more entries instead of 10,561, and that part ends at the size of the ring. `test_reads_resume_after_a_power_loss_during_writes`, which allows 6.5 s on real processes, passed in its one run.
+**Result.** Before, a member read 10,561 more entries for 4,000 further records. The test now allows 2,000. `test_reads_resume_after_a_power_loss_during_writes`, which allows 6.5 s on real processes, passed in its one run.
 
-**Cost.** One more put for each commit, beside about seven. The ring takes about 5 MB, or 70 MB if all keys have the greatest length, and keeps the names of deleted keys until they are overwritten. A start reads all of it.
+**Cost.** One more put for each commit, beside about seven. The queue holds the keys of up to two sweep intervals, and each sweep erases one range.
 
 **Limit.** A member that has missed over 65,536 commits of each other member still causes scans, if all of those restart before its return.
 
-**Tests.** `ChangeReplayTest.NoMemberScansAfterAllHaveCrashedDuringWrites` and `NoMemberScansAfterTheOthersHaveRestarted`. Both failed without the ring.
+**Tests.** `ChangeReplayTest.NoMemberScansAfterAllHaveCrashedDuringWrites` and `NoMemberScansAfterTheOthersHaveRestarted`. Both failed without the stored keys.

@@ -17,13 +17,14 @@ The read quorum had two jobs there:
 | Job | What does it now |
 |---|---|
 | To include a holder of every record that a read has returned | A read now needs a record that seven members have had, so any three that have caught up include one. |
-| To leave no five members that still serve an earlier group epoch | Five sources still do that, whether or not some were rolled back. With four, the member waits 5.5 s from when the silent ones are down, so that one of the other five has no lease. |
+| To leave no five members that still serve an earlier group epoch | Six sources still do that, whether or not some were rolled back. With four that have caught up, the member waits 5.5 s from when the silent ones are down, so that one of the other five has no lease. |
 
 Both parts start at the finalization, because a gateway of 0.7.0 may return a record that only five members have.
 
 | Option | Verdict |
 |---|---|
 | Count joining members among the five that refuse the earlier epoch | My first design. They are no members of that epoch. `SHORT_MERGE_IGNORES_LEASES` in `spec/read_quorum.pml` shows the stale read. |
+| Go on from any five sources with three that have caught up, and from four beside any number of silent members | Built first. The models and 990 runs of the campaign passed, but `QuorumTest.StaleNodeCatchesUpBeforeItVotes` and `RecoveryTest.MergeWaitsForMembersThatAreDownButNotOut` read a deleted value. They plant a record that needs no confirmation, as a gateway of 0.6.0 wrote it. No writer of a finalized cluster does, but these bugs do not need those states, so the rules now leave them alone. |
 | Allow a restarted member among four sources | It may have a deleted record, and three others cannot prove that (`RESTARTED_AMONG_FOUR` in `spec/catch_up.pml`). |
 | The last vote only for temporary members | Not built. Writes would stop again when the zone goes out before the copy has ended, and a third failed disk would still stop them. |
 | Let a member abstain on single keys | Not built. Every lookup and listing would have to check a list, and the last vote already keeps the group writable. |

@@ -77,7 +77,7 @@ bool has_timed_out;  // The merge has stopped waiting for silent members.
 #endif
 
 #ifdef SHORT_MERGE
-#define IS_SHORT (synced_count > MAX_FAULTS && (SOURCE_COUNT >= READ_QUORUM || HAS_FOUR))
+#define IS_SHORT (synced_count > MAX_FAULTS && (SOURCE_COUNT >= COMMIT_QUORUM - 1 || (HAS_FOUR && SILENT_COUNT > MAX_FAULTS)))
 #else
 #define IS_SHORT false
 #endif

@@ -8,36 +8,44 @@
 namespace tierq {
 namespace {
 
-constexpr std::size_t kHeaderSize = sizeof(std::uint64_t) + sizeof(GroupId) + sizeof(Epoch);
+// The newest entry sorts first.
+Bytes make_entry_key(std::uint64_t sequence) { return make_storage_key(KeySpace::kChangeJournal, ~sequence); }
+
+Bytes make_end_key() { return get_prefix_end(make_storage_key(KeySpace::kChangeJournal)); }
 
 }  // namespace
 
 std::vector<ChangeJournal::Entry> ChangeJournal::load_entries(Storage& storage) {
   std::vector<Entry> entries;
-  const auto add_entry = [&](std::string_view /*key*/, std::string_view value) {
-    if (value.size() < kHeaderSize) return true;
-    entries.push_back({.sequence = consume_key_part<std::uint64_t>(value),
-                       .stored_interval = {consume_key_part<GroupId>(value), consume_key_part<Epoch>(value)},
-                       .key = Bytes(value)});
-    return true;
+  const auto add_entry = [&](std::string_view key, std::string_view value) {
+    key.remove_prefix(sizeof(KeySpace));
+    if (key.size() != sizeof(next_sequence_) || value.size() < sizeof(GroupId) + sizeof(Epoch)) return true;
+    if (entries.empty()) next_sequence_ = ~consume_key_part<std::uint64_t>(key) + 1;
+    entries.push_back(
+        {.stored_interval = {consume_key_part<GroupId>(value), consume_key_part<Epoch>(value)}, .key = Bytes(value)});
+    return entries.size() < kMaxLoadedCount;
   };
-  const Bytes prefix = make_storage_key(KeySpace::kChangeJournal);
-  storage.scan(prefix, get_prefix_end(prefix), add_entry).IgnoreError();
-  std::ranges::sort(entries, {}, &Entry::sequence);
-  if (!entries.empty()) next_sequence_ = entries.back().sequence + 1;
+  storage.scan(make_storage_key(KeySpace::kChangeJournal), make_end_key(), add_entry).IgnoreError();
+  std::ranges::reverse(entries);
   return entries;
 }
 
 void ChangeJournal::stage_entry(WriteBatch& batch, MembershipInterval stored_interval, std::string_view key) {
-  const std::uint64_t sequence = next_sequence_++;
   Bytes value;
-  value.reserve(kHeaderSize + key.size());
-  append_key_part(value, sequence);
+  value.reserve(sizeof(GroupId) + sizeof(Epoch) + key.size());
   append_key_part(value, stored_interval.group);
   append_key_part(value, stored_interval.join_epoch);
   append_key_part(value, key);
-  batch.put(make_storage_key(KeySpace::kChangeJournal, static_cast<std::uint32_t>(sequence % kEntryCount)),
-            std::move(value));
+  batch.put(make_entry_key(next_sequence_++), std::move(value));
+}
+
+void ChangeJournal::stage_truncation(WriteBatch& batch, bool is_retained) {
+  const std::uint64_t previous_sequence = std::exchange(truncation_sequence_, next_sequence_);
+  const std::uint64_t end_sequence =
+      std::max(is_retained ? 0 : previous_sequence, next_sequence_ - std::min(next_sequence_, kMaxLoadedCount));
+  if (end_sequence <= first_sequence_) return;
+  first_sequence_ = end_sequence;
+  batch.erase_range(make_entry_key(end_sequence - 1), make_end_key());
 }
 
 }  // namespace tierq

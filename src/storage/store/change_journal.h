@@ -9,27 +9,30 @@
 
 namespace tierq {
 
-// A durable ring of the keys of a node's last commits. It refills `RecentChanges` after a start, so that members which
+// A durable queue of the keys of a node's last commits. It refills `RecentChanges` after a start, so that members which
 // have all restarted find their differences without a scan. A missing or stale entry only costs that scan.
 class ChangeJournal {
  public:
-  // About 20 s of a node's commits at peak load.
-  static constexpr std::uint32_t kEntryCount = 65'536;
+  // A start reads at most this many entries: about 20 s of a node's commits at peak load.
+  static constexpr std::uint64_t kMaxLoadedCount = 65'536;
 
   struct Entry {
-    std::uint64_t sequence = 0;
     MembershipInterval stored_interval;
     Bytes key;
   };
 
-  // Returns the readable entries, oldest first. `stage_entry` continues after the newest.
+  // Returns the newest readable entries, oldest first. Call before the other methods.
   std::vector<Entry> load_entries(Storage& storage);
 
-  // Overwrites the oldest entry.
   void stage_entry(WriteBatch& batch, MembershipInterval stored_interval, std::string_view key);
 
+  // Erases the entries from before the previous call. With `is_retained`, only those that no start would read.
+  void stage_truncation(WriteBatch& batch, bool is_retained);
+
  private:
+  std::uint64_t first_sequence_ = 0;  // No earlier entry is stored.
   std::uint64_t next_sequence_ = 0;
+  std::uint64_t truncation_sequence_ = 0;  // `next_sequence_` at the last `stage_truncation`.
 };
 
 }  // namespace tierq

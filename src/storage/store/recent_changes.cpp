@@ -94,6 +94,10 @@ void RecentChanges::set_retention(MembershipInterval membership_interval, std::u
   logs_[membership_interval].priority = priority;
 }
 
+bool RecentChanges::has_retained_log() const {
+  return std::ranges::any_of(logs_, [](const auto& entry) { return entry.second.priority > 0; });
+}
+
 std::vector<Bytes> RecentChanges::list_keys(MembershipInterval membership_interval, std::size_t max_count) const {
   std::vector<Bytes> keys;
   const auto entry = logs_.find(membership_interval);

@@ -38,6 +38,8 @@ class RecentChanges {
   // While `priority` is above 0, no entry expires. A lack of memory truncates the logs of the lowest priority first.
   void set_retention(MembershipInterval membership_interval, std::uint8_t priority);
 
+  [[nodiscard]] bool has_retained_log() const;
+
   // Call a few times per second.
   void expire_entries(TimePoint now);
 

@@ -203,6 +203,12 @@ void RecordStore::stage_journal_entry(Batch& batch, MembershipInterval membershi
   if (change_journal_) change_journal_->stage_entry(batch.writes_, get_stored_interval(membership_interval), key);
 }
 
+void RecordStore::truncate_change_journal() {
+  WriteBatch batch;
+  if (change_journal_) change_journal_->stage_truncation(batch, recent_changes_.has_retained_log());
+  if (!batch.mutations.empty()) storage_.write(std::move(batch), [](const Status& /*status*/) {});
+}
+
 Status RecordStore::report_error(MembershipInterval membership_interval, Status status) const {
   if (absl::IsDataLoss(status) && handlers_.on_data_loss) handlers_.on_data_loss(membership_interval, status);
   return status;

@@ -98,6 +98,9 @@ class RecordStore {
   // Call with the `stage_record` of a commit. A merged record needs no entry, because its source has one.
   void stage_journal_entry(Batch& batch, MembershipInterval membership_interval, std::string_view key);
 
+  // Call once per sweep, whose merges make the earlier entries unnecessary unless a member is down.
+  void truncate_change_journal();
+
   // Yields a default record if the key is absent.
   Result<Record> get_record(MembershipInterval membership_interval, std::string_view key);
 

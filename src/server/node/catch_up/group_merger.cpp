@@ -459,7 +459,9 @@ bool GroupMerger::accepts_short_merge(const Membership& membership, const Answer
   const SourceCount& sources = answers.sources;
   if (!node_.maps.get_map().is_upgrade_finalized() || membership.is_synced() || !sources.has_synced_holder())
     return false;
-  if (sources.get_source_count() >= kReadQuorum) return true;
+  if (sources.get_source_count() >= kCommitQuorum - 1) return true;
+  // Two silent members end the wait by going out.
+  if (sources.get_silent_count() <= kMaxFaultCount) return false;
   // The five other members of an earlier group epoch can serve reads until the lease of one has ended.
   if (sources.get_count(MemberState::kSynced) < kReadQuorum - 1 || silent_up_count > 0) return false;
   auto& [group_epoch, start_time] = lease_wait_starts_[membership.membership_interval.group];

@@ -46,6 +46,10 @@ class SourceCount {
     return get_count(MemberState::kSynced) + get_count(MemberState::kRestarted);
   }
 
+  [[nodiscard]] std::size_t get_silent_count() const {
+    return kGroupSize - get_source_count() - get_count(MemberState::kJoining);
+  }
+
   // Whether the sources include a read quorum, whichever two of them were rolled back.
   [[nodiscard]] bool has_read_quorum() const {
     return get_source_count() - std::min(get_count(MemberState::kRestarted), kMaxFaultCount) >= kReadQuorum;
@@ -66,7 +70,7 @@ class SourceCount {
   // Whether waiting can add no source, because the other members are joining or among the `lost_count` that gave no
   // answer and are lost. The sources still include a holder of every acknowledged record, since seven members had it.
   [[nodiscard]] bool is_exhaustive(std::size_t lost_count) const {
-    const std::size_t silent_count = kGroupSize - get_source_count() - get_count(MemberState::kJoining);
+    const std::size_t silent_count = get_silent_count();
     return get_source_count() >= kReadQuorum && silent_count <= std::min(lost_count, kMaxFaultCount) &&
            (silent_count == 0 || has_current_holder());
   }

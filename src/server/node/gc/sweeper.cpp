@@ -60,6 +60,7 @@ Task<> Sweeper::run_sweeps() {
                                       node_.runtime.get_random().draw_duration(interval / 2, interval));
     auditor_.resume_audits();
     co_await merge_groups(node_.memberships.list_memberships());
+    node_.records.truncate_change_journal();
     co_await collect_garbage();
   }
 }

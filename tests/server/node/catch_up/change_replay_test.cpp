@@ -127,8 +127,7 @@ TEST_F(ChangeReplayTest, NoMemberScansAfterAllHaveCrashedDuringWrites) {
       for (NodeId node = 0; node < cluster_->get_node_count(); ++node) restart_node(node);
     });
   };
-  // The start reads one journal entry for each further record. Scans would read it several times.
-  EXPECT_LT(count_added_reads(count_start_reads), 3 * kStoredCount / 2);
+  expect_reads_independent_of_size(count_start_reads);
 }
 
 }  // namespace
