@@ -45,7 +45,7 @@ struct FeedHistory {
     return cursor.cluster_id != 0 && cluster_id != 0 && cursor.cluster_id != cluster_id;
   }
 
-  // An ancestor can differ in its id alone, because that of a recovery before format 4 is trimmed with its term.
+  // An ancestor can differ in its id alone, because earlier releases trim that of a recovery before format 4.
   [[nodiscard]] bool has_other_incarnation(const FeedCursor& cursor) const {
     return cursor.incarnation_id && *cursor.incarnation_id != lineage.get_incarnation_id() && !contains(cursor);
   }

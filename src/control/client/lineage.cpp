@@ -12,6 +12,13 @@ auto find_later_term(const std::vector<Lineage::Term>& terms, std::uint64_t vers
   return std::ranges::upper_bound(terms, version, {}, &Lineage::Term::first_version);
 }
 
+// Returns 0 unless `terms` is known to start with a recovery.
+std::uint64_t find_recovery_term_id(const std::vector<Lineage::Term>& terms) {
+  const bool starts_with_recovery =
+      !terms.empty() && terms.size() < Lineage::kMinRetainedTermCount && terms.front().first_version > 1;
+  return starts_with_recovery ? terms.front().id : 0;
+}
+
 }  // namespace
 
 void Lineage::add_version(std::uint64_t version, std::uint64_t term_id) {
@@ -39,24 +46,29 @@ Lineage Lineage::get_suffix(std::uint64_t version) const {
   return {.terms = {later == terms.begin() ? later : std::prev(later), terms.end()},
           .incarnation_id = incarnation_id,
           .earlier_incarnation_ids = earlier_incarnation_ids,
-          .served_version = served_version};
+          .served_version = served_version,
+          .retained_incarnation_id = retained_incarnation_id};
 }
 
 std::uint64_t Lineage::get_incarnation_id() const {
-  const bool starts_with_recovery =
-      !terms.empty() && terms.size() < kMinRetainedTermCount && terms.front().first_version > 1;
-  return incarnation_id == 0 && starts_with_recovery ? terms.front().id : incarnation_id;
+  if (incarnation_id != 0) return incarnation_id;
+  return retained_incarnation_id != 0 ? retained_incarnation_id : find_recovery_term_id(terms);
+}
+
+void Lineage::retain_incarnation_id() {
+  if (incarnation_id == 0) retained_incarnation_id = get_incarnation_id();
 }
 
 bool Lineage::has_incarnation(std::uint64_t id) const {
   // A recovery before format 4 could not record what it replaced.
-  if (incarnation_id != get_incarnation_id()) return true;
-  return id == incarnation_id || std::ranges::count(earlier_incarnation_ids, id) > 0;
+  if (incarnation_id == 0 && find_recovery_term_id(terms) != 0) return true;
+  return id == incarnation_id || id == get_incarnation_id() || std::ranges::count(earlier_incarnation_ids, id) > 0;
 }
 
 void Lineage::extend(const Lineage& suffix, std::uint64_t last_version) {
   incarnation_id = suffix.incarnation_id;
   earlier_incarnation_ids = suffix.earlier_incarnation_ids;
+  if (suffix.retained_incarnation_id != 0) retained_incarnation_id = suffix.retained_incarnation_id;
   if (!suffix.earlier_terms.empty()) earlier_terms = suffix.earlier_terms;
   if (suffix.served_version <= last_version) served_version = suffix.served_version;
   for (const Term& term : suffix.terms) {

@@ -41,6 +41,9 @@ struct Lineage {
   // history before any recovery. Requires a whole lineage, not a suffix.
   [[nodiscard]] std::uint64_t get_incarnation_id() const;
 
+  // Stores the id of an incarnation that only the first term names, before that term is trimmed. Requires format 4.
+  void retain_incarnation_id();
+
   // True if `id` names this incarnation, or one that its recoveries have replaced.
   [[nodiscard]] bool has_incarnation(std::uint64_t id) const;
 
@@ -52,6 +55,7 @@ struct Lineage {
   std::vector<std::uint64_t> earlier_incarnation_ids;
   std::vector<Term> earlier_terms;   // Of the histories that the recoveries have selected. A suffix omits them.
   std::uint64_t served_version = 0;  // A majority of every group has stored it, and has then voted.
+  std::uint64_t retained_incarnation_id = 0;  // Of a recovery that preceded format 4.
 };
 
 // A recovery that a node has taken part in. Both feeds start at `first_version`.

@@ -175,6 +175,8 @@ class ControllerProcess final : public Controller {
   Result<ClusterStatus> complete_status(ClusterStatus status) {
     if (!is_leader()) return make_not_leader_error();
     if (Status error = terms_.get_rollback_detector().check_current(); !error.ok()) return error;
+    if (const OlderCopyTable& copies = terms_.get_rollback_detector().get_older_copies(); copies.has_slot_majority())
+      return absl::DataLossError(copies.describe_copies().value_or(""));
     describe_leader(status);
     return status;
   }
@@ -191,6 +193,8 @@ class ControllerProcess final : public Controller {
     for (const auto& [node, volume] : terms_.get_rollback_detector().get_refused_volumes()) {
       if (!volume.is_ancestor) status.refused_volumes.push_back(volume.reason);
     }
+    if (std::optional<std::string> copies = terms_.get_rollback_detector().get_older_copies().describe_copies())
+      status.refused_volumes.push_back(std::move(*copies));
   }
 
   // One task writes and reads, so that a reader sees everything recorded before its request.

@@ -12,11 +12,25 @@ namespace {
 // Ends before the administrative client repeats its request, which then waits again.
 constexpr Duration kStorageTimeout = 1s;
 
+// The slots that count for a majority. A node that is declared lost, and has not registered in this incarnation, has
+// none of its epochs, so it can support no second leader of it.
+std::size_t count_voting_slots(const ControlState& state) {
+  const ClusterMap& map = state.get_map();
+  const Epoch first_epoch = state.get_first_retained_epoch();
+  return count_slots(
+      map, [&](NodeId node) { return !map.nodes[node].is_declared_lost || map.nodes[node].boot_epoch >= first_epoch; });
+}
+
+bool has_voting_majority(const ControlState& state) {
+  return 2 * count_up_slots(state.get_map()) > count_voting_slots(state);
+}
+
 // The leader of a minority may have a copy of etcd, while the nodes that seem down follow another leader.
-Status check_majority_remains(const ClusterMap& map, const control::ChangeNode& request) {
+Status check_majority_remains(const ControlState& state, const control::ChangeNode& request) {
+  const ClusterMap& map = state.get_map();
   const bool is_drain = request.action == NodeAction::kDrain || request.action == NodeAction::kDeclareLost;
   if (!is_drain || !check_node_exists(map, request.node).ok() || map.nodes[request.node].up || map.groups.empty() ||
-      has_slot_majority(map)) {
+      has_voting_majority(state)) {
     return absl::OkStatus();
   }
   return absl::FailedPreconditionError(
@@ -109,18 +123,18 @@ Status Leader::check_stored(const PendingReply& reply) const {
     const NodeReport* report = maps_.get_reports().find_report(node);
     return report != nullptr && report->stored_map_epoch.value_or(report->map_epoch) >= reply.epoch;
   };
-  const std::vector<Group>& groups = state_.get_map().groups;
+  const std::size_t voting_count = count_voting_slots(state_);
   const std::size_t slot_count = count_slots(state_.get_map(), has_stored);
-  if (groups.empty() || 2 * slot_count > groups.size() * kGroupSize) return absl::OkStatus();
+  if (state_.get_map().groups.empty() || 2 * slot_count > voting_count) return absl::OkStatus();
   return absl::UnavailableError(fmt::format(
       "the change is committed and applies, but the nodes that have stored it hold only {} of the {} slots. Until they "
       "hold a majority, a restoration or a second copy of etcd may undo it. Start or reconnect the nodes, check that "
       "all controllers have the same etcd, and repeat the command",
-      slot_count, groups.size() * kGroupSize));
+      slot_count, voting_count));
 }
 
 Result<StateChange> Leader::plan_change(const control::ChangeNode& request) {
-  if (Status status = check_majority_remains(state_.get_map(), request); !status.ok()) return status;
+  if (Status status = check_majority_remains(state_, request); !status.ok()) return status;
   Result<MapDelta> delta = maps_.change_node(request.node, request.action);
   if (!delta.ok()) return delta.status();
   StateChange change{.map = std::move(*delta), .request_id = request.request_id};
@@ -136,7 +150,7 @@ Result<StateChange> Leader::plan_change(const control::ChangeDisk& request) {
 }
 
 Result<StateChange> Leader::plan_change(const control::AbandonGroups& request) {
-  if (!has_slot_majority(state_.get_map())) {
+  if (!has_voting_majority(state_)) {
     return absl::FailedPreconditionError(
         "the nodes that are up hold no majority of the slots. Start the others, or first name those that are lost for "
         "good in `tierq recover --lost`");

@@ -32,7 +32,6 @@ def take_snapshots(cluster, names):
 
 
 class RecoveryTest(TmpfsTest):
-    @expect_failure
     def test_a_cluster_starts_from_staggered_snapshots(self):
         cluster = self.start_cluster(12, controller={"groups_per_disk": 16})
         client = cluster.add_tenant()
@@ -58,7 +57,6 @@ class RecoveryTest(TmpfsTest):
         wait_until(recover_cluster, 40)
         self.assert_no_failures(client.list_failures("GET", paths))
 
-    @expect_failure
     def test_groups_can_be_abandoned_after_a_recovery_without_a_majority(self):
         cluster = self.start_cluster(14, controller={"groups_per_disk": 16, "out_timeout": "5s", "scatter_width": 0})
         client = cluster.add_tenant()
@@ -130,7 +128,6 @@ class UpgradeTest(TmpfsTest):
             if not wait_until(lambda: cluster.is_ready(name) and cluster.is_healthy(), 25):
                 return f"{name}: {cluster.read_log(name).splitlines()[-1]}"
 
-    @expect_failure
     def test_a_recovered_cluster_serves_during_its_upgrade(self):
         for _ in range(3):  # Raises the map's epoch above the tenant table's version.
             self.cluster.restart_process("node-0")
@@ -142,7 +139,6 @@ class UpgradeTest(TmpfsTest):
         time.sleep(12)
         self.assert_no_failures(self.client.list_failures("GET", self.paths))
 
-    @expect_failure
     def test_an_upgrade_can_be_reverted_after_a_loss_of_etcd(self):
         self.cluster.run_command("backup", self.backup_arguments[0])  # 0.6.0 takes no key.
         error = self.change_release(PROGRAM, ["controller", "node", "gateway"])
@@ -152,7 +148,6 @@ class UpgradeTest(TmpfsTest):
         self.assertIsNone(self.change_release(os.environ["TIERQ_0_6_0"], ["gateway", "node", "controller"]))
         self.assert_no_failures(self.client.list_failures("GET", self.paths))
 
-    @expect_failure
     def test_a_recovered_cluster_accepts_its_backup_after_256_terms(self):
         cluster = self.cluster
         self.recover_etcd()

@@ -44,6 +44,10 @@ bool ControlState::apply_entry(std::string_view entry) {
   served_version = std::max<std::uint64_t>(served_version, history.served_epoch);
   if (change->map) {
     if (!apply_delta(map_, *change->map)) return false;
+    if (map_.has_format4()) {
+      history_.map_lineage.retain_incarnation_id();
+      history_.tenant_lineage.retain_incarnation_id();
+    }
     history_.map_lineage.add_version(map_.epoch, history.term_id);
     history_.map_lineage.trim_terms(map_.tombstone_epoch);  // Every member of every group has reported that epoch.
     // The compact snapshot is less than half the size of the delta that creates the groups.

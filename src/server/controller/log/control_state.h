@@ -109,6 +109,11 @@ class ControlState final : public LogSink {
   [[nodiscard]] const std::array<double, 3>& get_tier_reservations() const { return tier_reservations_; }
   [[nodiscard]] double get_total_reservation() const;
 
+  // The first epoch of this incarnation, until the lineage is trimmed. Requires a state with a map.
+  [[nodiscard]] Epoch get_first_retained_epoch() const {
+    return static_cast<Epoch>(history_.map_lineage.terms.front().first_version);
+  }
+
   // True if one of the recent changes came from this request.
   [[nodiscard]] bool has_applied(std::uint64_t request_id) const;
 

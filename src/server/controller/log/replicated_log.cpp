@@ -297,6 +297,10 @@ bool ReplicatedLog::needs_snapshot() const {
          (entry_count > kRetainedEntryCount && head_.size_since_snapshot > std::max(4 * kMiB, head_.snapshot_size));
 }
 
+bool ReplicatedLog::is_read_from_start() const { return head_.snapshot_sequence <= kRetainedEntryCount; }
+
+bool ReplicatedLog::is_shorter_than_retention() const { return head_.last_sequence <= kRetainedEntryCount; }
+
 Task<bool> ReplicatedLog::write_snapshot(Bytes snapshot) {
   LogHead head = head_;
   const std::uint64_t sequence = head.snapshot_sequence = head.last_sequence;

@@ -88,6 +88,11 @@ class ReplicatedLog {
   Task<bool> write_snapshot(Bytes snapshot);
   [[nodiscard]] bool needs_snapshot() const;
 
+  // Whether a controller that starts now reads the entries from the first one on, and whether it would do so even
+  // after `write_snapshot`.
+  [[nodiscard]] bool is_read_from_start() const;
+  [[nodiscard]] bool is_shorter_than_retention() const;
+
   // Empty unless the leader has found that the store is shared, and that nobody else compacts it either.
   [[nodiscard]] const std::string& get_history_problem() const { return history_problem_; }
 

@@ -107,6 +107,9 @@ Task<> TermRunner::run_term() {
       stage_observations();
       leader_->get_leases().begin_write(runtime_.now());
       is_leading = co_await commit_proposal(std::move(*proposal));
+    } else if (may_have_later_format_entries()) {
+      leader_->get_leases().begin_write(runtime_.now());
+      is_leading = co_await cut_log();
     } else if (runtime_.now() >= renewal_time) {
       stage_observations();
       leader_->get_leases().begin_write(runtime_.now());
@@ -119,6 +122,17 @@ Task<> TermRunner::run_term() {
     if (is_leading) leader_->get_leases().finish_write();
     renewal_time = runtime_.now() + kRenewalInterval;
   }
+}
+
+// The entries before a recovery on an empty etcd have the current format, which version 0.6.0 cannot read.
+bool TermRunner::may_have_later_format_entries() {
+  return !state_.get_map().has_format4() && state_.get_map_feed().get_history().lineage.get_incarnation_id() != 0 &&
+         log_.is_read_from_start();
+}
+
+// Takes one step towards a log that every controller reads from a snapshot.
+Task<bool> TermRunner::cut_log() {
+  return log_.is_shorter_than_retention() ? append_change({}) : log_.write_snapshot(state_.encode_snapshot());
 }
 
 // An idle map gets no further epoch that would record that the groups serve without a node that is down.

@@ -50,6 +50,8 @@ class TermRunner {
   void start_leader(Duration leaderless_time);
   Task<> run_term();
   Task<bool> renew_term();
+  [[nodiscard]] bool may_have_later_format_entries();
+  Task<bool> cut_log();
   void stage_observations();
   std::optional<Proposal> take_proposal();
   Task<bool> verify_suspicions();

@@ -21,13 +21,16 @@ bool lacks_last_process(const NodeInfo& node, const StoreState& store) {
   return !has_process_tag(store.process_ids, node.process_id);
 }
 
-// The slots of the group whose records are on a node that is up and not in `swapped_nodes`.
+// The slots of the group whose records are on a node that is up and not in `swapped_nodes`. A node that this leader has
+// not heard may be up only in a restored map.
 std::size_t count_sources(const ClusterMap& map, const ReportTable& reports, GroupId id,
                           const std::set<NodeId>& swapped_nodes) {
   const Group& group = map.groups[id];
   std::size_t count = 0;
   for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
-    if (!map.is_disk_up(group.disks[slot]) || swapped_nodes.contains(group.disks[slot].node)) continue;
+    const DiskId disk = group.disks[slot];
+    if (!map.is_disk_up(disk) || swapped_nodes.contains(disk.node) || reports.find_report(disk.node) == nullptr)
+      continue;
     const auto is_source = [&](const Backfill& backfill) {
       return backfill.slot == slot && can_represent_slot(map, group, backfill) &&
              !swapped_nodes.contains(backfill.source.node);

@@ -168,6 +168,7 @@ Task<> RecoveryService::run_recovery(control::RecoverState request) {
   if (incarnation_id_ == 0) incarnation_id_ = client_.get_runtime().get_random().draw_bits() | 1U;
   RecoveryInput input{.snapshots = {decode_snapshot(state_.encode_snapshot()).value_or(StateSnapshot())},
                       .node_addresses = detector_.get_node_addresses(),
+                      .restored_processes = detector_.get_older_copies().list_restored_processes(),
                       .allow_missing_nodes = request.allow_missing_nodes,
                       .replace_keys = request.replace_keys,
                       .scope = request.scope,

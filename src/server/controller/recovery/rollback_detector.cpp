@@ -14,9 +14,6 @@ namespace {
 // Every process repeats its request, so a suspicion that is dropped comes again.
 constexpr std::size_t kMaxSuspicionCount = 64;
 
-// A refused node that sends no heartbeat for this long has stopped.
-constexpr Duration kRefusalRetention = 3s;
-
 std::string describe_gap(std::string_view unit, const FeedCursor& cursor, const FeedHistory& history) {
   return cursor.version > history.version
              ? fmt::format("has seen {} {}, but the state ends at {}", unit, cursor.version, history.version)
@@ -38,6 +35,7 @@ void RollbackDetector::start_term(const MapManager& maps) {
   refused_slot_count_ = 0;
   stored_versions_.clear();
   node_addresses_.clear();
+  older_copies_.clear_entries();
 }
 
 Status RollbackDetector::admit_reader(const Reader& reader, bool is_leader, FeedCursor& cursor) {
@@ -76,18 +74,20 @@ Status RollbackDetector::check_node(const control::Heartbeat& heartbeat) {
   const StoreState& store = heartbeat.identity.store;
   const ClusterMap& map = state_.get_map();
   node_addresses_[id] = heartbeat.identity.address;
-  if (Status status = state_.check_no_rollback(); !status.ok()) return status;
   const StoredTenants stored =
       heartbeat.report.stored_tenants.value_or(StoredTenants{state_.get_tenant_feed().get_history().get_cursor()});
-  Claim claim{fmt::format("node {}", id),
-              heartbeat.map_cursor,
-              stored.cursor,
-              stored.max_tenant_id,
-              {heartbeat.report.prepared_incarnation_id, heartbeat.report.prepared_version}};
+  Claim claim{fmt::format("node {}", id), heartbeat.map_cursor, stored.cursor, stored.max_tenant_id};
+  if (heartbeat.report.prepared_incarnation_id != 0) {
+    claim.prepared = {heartbeat.report.prepared_incarnation_id, heartbeat.report.prepared_version};
+  } else {
+    claim.reserved_epoch = heartbeat.report.prepared_version;
+  }
   // A volume without a readable map has a cursor too, but its process starts from any map.
   if (store.map_cursor.term_id == 0 && !is_registered(map, heartbeat) && !find_evidence(claim))
     claim.map_cursor = store.map_cursor;
   const bool is_contained = !find_evidence(claim);
+  if (is_contained) older_copies_.record_heartbeat(heartbeat, maps_->get_reports());
+  if (Status status = state_.check_no_rollback(); !status.ok()) return status;
   const auto has_ended = [&](const auto& entry) {
     return (is_contained && entry.first == id) || entry.second.heartbeat_time < runtime_.now() - kRefusalRetention;
   };
@@ -173,6 +173,8 @@ Status RollbackDetector::check_current() const {
 }
 
 std::optional<std::string> RollbackDetector::find_recovery_reason() const {
+  if (const auto processes = older_copies_.list_restored_processes(); !processes.empty())
+    return fmt::format("nodes {} hold older copies of their volumes", fmt::join(std::views::keys(processes), ", "));
   const auto is_counted = [&](NodeId node) { return is_dissenting(node); };
   const bool are_others_outnumbered =
       refused_volumes_.size() >= kMinSurvivorCount && confirming_nodes_.size() < kMinSurvivorCount;
@@ -282,6 +284,8 @@ std::optional<std::string> RollbackDetector::find_evidence(const Claim& claim) c
   }
   if (claim.map_cursor.precedes(claim.prepared) && !map.continues(claim.map_cursor, claim.prepared))
     return fmt::format("has prepared incarnation {:016x} for a recovery", claim.prepared.id);
+  if (claim.reserved_epoch > map.version)
+    return fmt::format("has reserved map epoch {} for a recovery", claim.reserved_epoch);
   if (!map.continues(claim.map_cursor, claim.prepared)) return describe_gap("map epoch", claim.map_cursor, map);
   if (!tenants.continues(claim.tenant_cursor, claim.prepared))
     return describe_gap("tenant table version", claim.tenant_cursor, tenants);

@@ -12,6 +12,7 @@
 #include "runtime/signal.h"
 #include "server/controller/log/control_state.h"
 #include "server/controller/membership/map_manager.h"
+#include "server/controller/recovery/older_copy_table.h"
 
 namespace tierq {
 
@@ -27,6 +28,7 @@ class RollbackDetector {
     FeedCursor tenant_cursor;
     TenantId max_tenant_id = 0;
     PreparedIncarnation prepared;
+    std::uint64_t reserved_epoch = 0;  // What a node of version 0.6.0 has in place of `prepared`.
   };
 
   struct Reader {
@@ -71,7 +73,8 @@ class RollbackDetector {
   // Fails unless `node` has a refused volume of this or an earlier incarnation, whose records its groups do not need.
   [[nodiscard]] Status check_adoptable(NodeId node) const;
 
-  // Describes the refused volumes if they are a majority of a group, or outnumber the others.
+  // Describes the refused volumes if they are a majority of a group, or outnumber the others, and the older copies if
+  // they are a majority of a group.
   [[nodiscard]] std::optional<std::string> find_recovery_reason() const;
 
   // The last epoch that a voting majority of every group has stored, or 0 if a group has no such majority.
@@ -90,6 +93,7 @@ class RollbackDetector {
   // The addresses of the nodes that have sent a heartbeat in this term, registered or not.
   [[nodiscard]] const std::map<NodeId, std::string>& get_node_addresses() const { return node_addresses_; }
   [[nodiscard]] const std::map<NodeId, RefusedVolume>& get_refused_volumes() const { return refused_volumes_; }
+  [[nodiscard]] const OlderCopyTable& get_older_copies() const { return older_copies_; }
 
  private:
   [[nodiscard]] std::optional<std::string> find_evidence(const Claim& claim) const;
@@ -110,6 +114,7 @@ class RollbackDetector {
   std::size_t refused_slot_count_ = 0;          // Of the dissenting nodes.
   std::vector<std::uint64_t> stored_versions_;  // Of the tenant table, by node id.
   std::map<NodeId, std::string> node_addresses_;
+  OlderCopyTable older_copies_{runtime_, state_.get_map()};
 };
 
 }  // namespace tierq

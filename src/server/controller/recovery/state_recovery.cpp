@@ -14,6 +14,7 @@
 #include "control/placement/group_quorum.h"
 #include "control/placement/group_split.h"
 #include "control/placement/salvage.h"
+#include "control/placement/store_id.h"
 #include "net/rpc/call.h"
 #include "server/controller/membership/membership.h"
 #include "server/controller/recovery/node_survey.h"
@@ -38,7 +39,7 @@ struct Candidate {
   const StateSnapshot* snapshot = nullptr;
 };
 
-enum class Sources : std::uint8_t { kAllButBackup, kAll };
+enum class Sources : std::uint8_t { kNodes, kAllButBackup, kAll };
 
 FeedHistory get_history(const StateSnapshot& snapshot, FeedKind kind) {
   const ClusterMap map = decode_map(snapshot.map).value_or(ClusterMap());
@@ -142,8 +143,10 @@ class Recovery {
     for (const StateSnapshot* snapshot : snapshots_) {
       // A state whose map has diverged from the members' may be that of a copy, and so may its later tenant changes.
       const FeedHistory map = get_history(*snapshot, FeedKind::kMap);
+      const bool continues_restored_volumes =
+          !input_.restored_processes.empty() && !is_backup(*snapshot) && map.contains(map_history_.get_cursor());
       if (kind == FeedKind::kMap || snapshot->tenants.version <= find_max_tenant_version() ||
-          map_history_.contains(map.get_cursor())) {
+          continues_restored_volumes || map_history_.contains(map.get_cursor())) {
         candidates.push_back({get_history(*snapshot, kind), 0, snapshot});
       }
     }
@@ -161,7 +164,8 @@ class Recovery {
     std::set<std::pair<std::uint64_t, std::uint64_t>> ranked_versions;
     for (const Candidate& candidate : list_candidates(kind)) {
       const FeedHistory& history = candidate.history;
-      if (candidate.snapshot != nullptr && sources == Sources::kAllButBackup && is_backup(*candidate.snapshot))
+      if (candidate.snapshot != nullptr && sources != Sources::kAll &&
+          (sources == Sources::kNodes || is_backup(*candidate.snapshot)))
         continue;
       if (!ranked_versions.emplace(history.version, history.get_cursor().term_id).second) continue;
       const std::set<NodeId> supporters = survey_.list_supporters(history, kind);
@@ -208,9 +212,11 @@ class Recovery {
   }
 
   // A map that a majority of every group supports describes their volumes. A later one in the backup then shows only
-  // that those were restored, and would have the controllers refuse them all as older copies.
+  // that those were restored, and would have the controllers refuse them all as older copies. The same holds for a
+  // later one in etcd, once that has shown the restore.
   Task<Status> select_map() {
-    for (const Sources sources : {Sources::kAllButBackup, Sources::kAll}) {
+    const Sources first_sources = input_.restored_processes.empty() ? Sources::kAllButBackup : Sources::kNodes;
+    for (const Sources sources : {first_sources, Sources::kAll}) {
       map_ = {};
       const std::optional<Candidate> source = select_candidate(FeedKind::kMap, sources);
       if (!source) continue;
@@ -218,7 +224,8 @@ class Recovery {
       if (Status status = co_await load_candidate(*source, FeedKind::kMap, sink); !status.ok()) co_return status;
       map_ = std::move(sink.map);
       map_history_ = source->history;
-      if (input_.snapshots.size() == 1 || has_majorities(survey_.list_supporters(map_history_, FeedKind::kMap))) break;
+      const bool has_other_sources = input_.snapshots.size() > 1 || sources == Sources::kNodes;
+      if (!has_other_sources || has_majorities(survey_.list_supporters(map_history_, FeedKind::kMap))) break;
     }
     if (map_history_.version != 0) co_return absl::OkStatus();
     co_return absl::FailedPreconditionError(
@@ -469,8 +476,16 @@ class Recovery {
     }
   }
 
-  // A backup that is newer than every node's map shows that the volumes were restored. Each group may then have earlier
-  // states of its keys, as after an abandonment, such as a lifecycle rule or an ACL that has been revoked.
+  // The map then names a process that has the volume's tag, and that never ran. So no write count applies to it.
+  void accept_restored_volumes() {
+    for (const auto& [node, process_id] : input_.restored_processes) {
+      if (node < map_.nodes.size() && survey_.get_members().contains(node))
+        map_.nodes[node].process_id = process_id & kProcessTagMask;
+    }
+  }
+
+  // Older copies, or a backup that is newer than every node's map, show that volumes were restored. A group may then
+  // have earlier states of its keys, as after an abandonment, such as a lifecycle rule or an ACL that has been revoked.
   void mark_restored_groups() {
     std::uint64_t version = 0;
     for (const auto& [node, replicas] : survey_.get_members())
@@ -478,10 +493,14 @@ class Recovery {
     const auto is_later_backup = [&](const StateSnapshot* snapshot) {
       return is_backup(*snapshot) && get_history(*snapshot, FeedKind::kMap).version > version;
     };
-    if (!map_.is_upgrade_finalized() || std::ranges::none_of(snapshots_, is_later_backup)) return;
+    const bool has_later_backup = std::ranges::any_of(snapshots_, is_later_backup);
+    if (!map_.is_upgrade_finalized() || (!has_later_backup && input_.restored_processes.empty())) return;
     client_.get_runtime().get_logger().warn(
-        "the backup is newer than the volumes, so their lifecycle rules, ACLs and CORS rules are disabled");
+        "the volumes were restored, so their lifecycle rules, ACLs and CORS rules are disabled");
+    const auto is_restored = [&](NodeId node) { return has_later_backup || input_.restored_processes.contains(node); };
     for (Group& group : map_.groups) {
+      // Any `kMinSurvivorCount` current members have every acknowledged record.
+      if (kGroupSize - count_members(group, is_restored) >= kMinSurvivorCount) continue;
       group.abandonment_epoch = map_.epoch;
       group.abandoned_tombstone_epoch = map_.tombstone_epoch;
     }
@@ -506,6 +525,7 @@ class Recovery {
     state_.snapshot = select_settings_source();
     restore_terms(state_.snapshot);
     declare_lost_nodes();
+    accept_restored_volumes();
     mark_restored_groups();
     // The repetition of a request whose change the recovered table lacks must not succeed without it.
     if (!is_ancestor(state_.snapshot) || !kept_ids_.empty()) state_.snapshot.request_ids.clear();

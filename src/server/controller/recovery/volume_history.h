@@ -6,6 +6,9 @@
 // volume may hold the only newer records, or the cluster has gone on in another history than the volume.
 namespace tierq {
 
+// A refused node that sends no heartbeat for this long has stopped.
+inline constexpr Duration kRefusalRetention = 3s;
+
 // The id that operators see and pass to `recover --incarnation`. That of the first incarnation is the cluster's.
 inline std::uint64_t get_displayed_incarnation_id(const FeedCursor& cursor) {
   const std::uint64_t id = cursor.incarnation_id.value_or(0);

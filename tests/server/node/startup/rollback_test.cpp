@@ -579,6 +579,23 @@ TEST_F(RollbackTest, MoreNodesThatMissedARecoveryDoNotOutvoteIt) {
   EXPECT_EQ(get_tenant("tenant").value().secret_key, secret_key);
 }
 
+TEST_F(RollbackTest, GroupsCanBeAbandonedWhileTheNodesThatARecoveryGaveUpHoldMostSlots) {
+  for (NodeId node = 0; node < 2; ++node) expect_ok(cluster_->add_node().status());
+  expect_whole();
+  const std::vector<NodeId> lost_nodes = {0, 1, 2, 3, 4, 5, 6, 7};
+  for (const NodeId node : lost_nodes) kill_node(node);
+  expect_ok(mistakes_->recover_state({}, false, {.lost_nodes = lost_nodes}).status());
+  for (int count = 0; count < 6; ++count) expect_ok(cluster_->add_node().status());
+  run_for(30s);
+  ASSERT_FALSE(has_slot_majority(fetch_map()));
+  std::vector<GroupId> ids;
+  const std::vector<LostGroup> groups = run_task(cluster_->get_admin().list_lost_groups()).value();
+  std::ranges::transform(groups, std::back_inserter(ids), &LostGroup::id);
+  expect_ok(run_task(cluster_->get_admin().abandon_groups(ids)));
+  expect_ok(cluster_->wait_until_serving(3min));
+  expect_ok(run_task(get_objects().list_objects(make_context(), {"", "z"}, kKeyCount)).status());
+}
+
 TEST_F(RollbackTest, RecoveryWithLostNodesSalvagesAMinority) {
   const std::string secret_key = rotate_keys().value().front().secret_key;
   const auto recover_without = [&](std::vector<NodeId> nodes) {
