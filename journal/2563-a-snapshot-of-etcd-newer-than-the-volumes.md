@@ -22,8 +22,5 @@ because it counted as current every node that was up in the restored map.
 
 A first criterion was "the group cannot get five sources". It would have let one old copy pass for a survivor beside six emptied members, so only waiting copies count.
 
-## Left open
-A *backup* with a later map than the volumes supplies no later keys. It cannot be told from the backup of a copy of the cluster, which `BackupOfACopyWithoutARecoveryReplacesNoTenantTable` requires to be ignored.
-
 ## Tests
 `NewerEtcdTest.*`. Two of them guard the refusals: the current volumes serve again without a recovery, and no recovery accepts four copies. `test_a_cluster_starts_from_staggered_snapshots` runs real processes.

@@ -86,13 +86,17 @@ Task<Status> recover_state(AdminClient& admin, bool json, RecoveryOptions option
                 {"tenants", result->tenant_count},
                 {"unknown_tenants", result->unknown_tenants},
                 {"rekeyed_tenants", result->rekeyed_tenants},
-                {"kept_tenants", result->kept_tenants}});
+                {"kept_tenants", result->kept_tenants},
+                {"disabled_bucket_configurations", result->has_restored_groups}});
     co_return absl::OkStatus();
   }
   fmt::print("{}: nodes {}, tenants {}, epoch {}.\n",
              result->was_needed ? "Recovered" : "Nothing to recover; the controllers' state is current",
              result->node_count, result->tenant_count, result->epoch);
   fmt::print("The incarnation is {:016x}.\n", result->incarnation_id);
+  if (result->has_restored_groups)
+    fmt::print(
+        "The volumes were restored, so the tenants must store their lifecycle rules, ACLs and CORS rules again.\n");
   for (const NodeId node : result->refused_nodes)
     fmt::print("Node {} has a volume of another history; `tierq status` says what to do.\n", node);
   for (const std::string& name : result->unknown_tenants) {

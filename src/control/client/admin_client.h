@@ -45,6 +45,7 @@ struct RecoveryResult {
   std::uint64_t incarnation_id = 0;
   std::vector<NodeId> refused_nodes;      // Their volumes are of another history.
   std::vector<std::string> kept_tenants;  // The volumes have them, although a later state has removed them.
+  bool has_restored_groups = false;       // Their lifecycle rules, ACLs and CORS rules are disabled.
 };
 
 // Administers a cluster through its leading controller. Every call finds the leader and retries across failovers for

@@ -88,7 +88,9 @@ class ControlState final : public LogSink {
   bool apply_entry(std::string_view entry) override;
   bool apply_snapshot(std::string_view snapshot) override;
   void reset_state() override;
-  [[nodiscard]] Bytes encode_snapshot() const;
+
+  // `served_epoch` raises the snapshot's `Lineage::served_version`, which the log has only as of its last epoch.
+  [[nodiscard]] Bytes encode_snapshot(Epoch served_epoch = 0) const;
 
   // kDataLoss once a process has shown a version that this state lacks, until a recovery.
   [[nodiscard]] Status check_no_rollback() const;

@@ -36,7 +36,7 @@ Result<StateSnapshot> decode_backup(std::string_view input) {
 Result<control::ReadBackup::Reply> RecoveryService::read_backup(const control::ReadBackup& request) {
   if (request.offset == 0) {
     if (Status status = detector_.check_confirmed(); !status.ok()) return status;
-    const Bytes snapshot = state_.encode_snapshot();
+    const Bytes snapshot = state_.encode_snapshot(state_.get_map().has_format4() ? detector_.find_served_epoch() : 0);
     download_ = wire::encode(Backup{std::string(kBackupFormat), compute_crc32c(snapshot), snapshot});
     download_id_ = client_.get_runtime().get_random().draw_bits();
   }
@@ -207,6 +207,7 @@ std::optional<Proposal> RecoveryService::take_proposal() {
                     result.unknown_tenants = recovered.unknown_tenants;
                     result.rekeyed_tenants = recovered.rekeyed_tenants;
                     result.kept_tenants = recovered.kept_tenants;
+                    result.has_restored_groups = recovered.has_restored_groups;
                     result.refused_nodes = recovered.excluded_nodes;
                     if (const auto responder = std::exchange(responder_, std::nullopt)) responder->send_reply(result);
                   }};

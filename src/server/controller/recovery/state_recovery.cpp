@@ -143,10 +143,10 @@ class Recovery {
     for (const StateSnapshot* snapshot : snapshots_) {
       // A state whose map has diverged from the members' may be that of a copy, and so may its later tenant changes.
       const FeedHistory map = get_history(*snapshot, FeedKind::kMap);
-      const bool continues_restored_volumes =
-          !input_.restored_processes.empty() && !is_backup(*snapshot) && map.contains(map_history_.get_cursor());
-      if (kind == FeedKind::kMap || snapshot->tenants.version <= find_max_tenant_version() ||
-          continues_restored_volumes || map_history_.contains(map.get_cursor())) {
+      const FeedCursor selected = map_history_.get_cursor();
+      const bool has_diverged =
+          !map_history_.contains(map.get_cursor()) && !map.contains(selected) && !map.starts_after(selected);
+      if (kind == FeedKind::kMap || snapshot->tenants.version <= find_max_tenant_version() || !has_diverged) {
         candidates.push_back({get_history(*snapshot, kind), 0, snapshot});
       }
     }
@@ -484,23 +484,23 @@ class Recovery {
     }
   }
 
-  // Older copies, or a backup that is newer than every node's map, show that volumes were restored. A group may then
-  // have earlier states of its keys, as after an abandonment, such as a lifecycle rule or an ACL that has been revoked.
+  // Older copies, or a backup by which the groups have served under a later map than any node has, show that volumes
+  // were restored. A group may then have earlier states of its keys, as after an abandonment, such as a lifecycle rule
+  // or an ACL that has been revoked.
   void mark_restored_groups() {
     std::uint64_t version = 0;
     for (const auto& [node, replicas] : survey_.get_members())
       version = std::max(version, replicas.store.map_cursor.version);
     const auto is_later_backup = [&](const StateSnapshot* snapshot) {
-      return is_backup(*snapshot) && get_history(*snapshot, FeedKind::kMap).version > version;
+      return is_backup(*snapshot) && get_history(*snapshot, FeedKind::kMap).lineage.served_version > version;
     };
     const bool has_later_backup = std::ranges::any_of(snapshots_, is_later_backup);
-    if (!map_.is_upgrade_finalized() || (!has_later_backup && input_.restored_processes.empty())) return;
-    client_.get_runtime().get_logger().warn(
-        "the volumes were restored, so their lifecycle rules, ACLs and CORS rules are disabled");
+    if (!map_.is_upgrade_finalized()) return;
     const auto is_restored = [&](NodeId node) { return has_later_backup || input_.restored_processes.contains(node); };
     for (Group& group : map_.groups) {
       // Any `kMinSurvivorCount` current members have every acknowledged record.
       if (kGroupSize - count_members(group, is_restored) >= kMinSurvivorCount) continue;
+      state_.has_restored_groups = true;
       group.abandonment_epoch = map_.epoch;
       group.abandoned_tombstone_epoch = map_.tombstone_epoch;
     }

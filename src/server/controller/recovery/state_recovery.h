@@ -27,6 +27,7 @@ struct RecoveredState {
   std::vector<std::string> unknown_tenants;
   std::vector<std::string> rekeyed_tenants;
   std::vector<std::string> kept_tenants;
+  bool has_restored_groups = false;
 };
 
 // Asks the nodes for their copies of the map and the tenant table, selects the newest of one history among those and

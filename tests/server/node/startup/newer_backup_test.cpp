@@ -94,6 +94,27 @@ TEST_F(NewerBackupTest, ServesFromVolumesWhoseNodesRestartedBeforeTheBackup) {
   expect_whole();
 }
 
+TEST_F(NewerBackupTest, KeepsTheLaterKeysAndTenantsOfABackupWithALaterMap) {
+  save_volumes();
+  restart_node(0);
+  expect_ok(cluster_->wait_until_serving());
+  const std::string rotated_key = rotate_keys().value().at(0).access_key;
+  expect_ok(cluster_->add_tenant("later").status());
+  restore_volumes_and_recover();
+  EXPECT_EQ(get_tenant("tenant").value().access_key, rotated_key);
+  expect_ok(get_tenant("later").status());
+  EXPECT_GT(fetch_map().groups[0].abandonment_epoch, 0);
+}
+
+TEST_F(RollbackTest, EpochsOfABackupThatNoNodeHasStoredShowNoRestore) {
+  kill_data_path();
+  run_for(20s);
+  const Bytes backup = fetch_backup().value();
+  restore_stopped_cluster({});
+  expect_recovery(backup);
+  EXPECT_EQ(fetch_map().groups[0].abandonment_epoch, 0);
+}
+
 TEST_F(RollbackTest, ALaterRecoveryReplacesARunningOneWithItsOwnBackup) {
   expect_ok(run_task(cluster_->get_admin().set_maintenance(3, 1h)));
   const Bytes backup = fetch_backup().value();
