@@ -38,7 +38,7 @@ class RolloutDirectory {
       : path_(path), state_path_(path / "state.json"), cluster_id_(fmt::format("{:016x}", cluster_id)) {}
 
   // Also locks the directory until this object is destroyed.
-  Result<RolloutState> load_state(bool resumes) {
+  Result<RolloutState> load_state(bool resumes, std::uint64_t new_owner_id) {
     std::error_code error;
     if (!resumes) std::filesystem::create_directories(path_, error);
     if (!error) lock_ = FileDescriptor(open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
@@ -49,7 +49,7 @@ class RolloutDirectory {
     const Result<std::string> text = config::read_file(state_path_, 16 * kMiB);
     if (absl::IsNotFound(text.status()))
       return resumes ? Result<RolloutState>(make_input_error("it has no unfinished rollout to resume"))
-                     : RolloutState{};
+                     : RolloutState{.owner_id = new_owner_id};
     if (!text.ok()) return to_input_error(text.status());
     if (!resumes) return make_input_error("it has an unfinished rollout: pass --resume, or delete state.json in it");
     try {
@@ -57,7 +57,10 @@ class RolloutDirectory {
       if (state.at("cluster_id") != cluster_id_) return make_input_error("its rollout is of another cluster");
       return RolloutState{state.at("finished_nodes").get<std::set<NodeId>>(),
                           state.at("restarting_nodes").get<std::map<NodeId, Epoch>>(),
-                          state.at("maintenance_nodes").get<std::set<NodeId>>()};
+                          state.at("maintenance_nodes").get<std::set<NodeId>>(),
+                          state.value("running_nodes", Json::array()).get<std::map<NodeId, Epoch>>(),
+                          state.value("failed_nodes", std::set<NodeId>()),
+                          state.value("owner_id", std::uint64_t{0})};
     } catch (const Json::exception& exception) {
       return make_input_error(fmt::format("its state.json is malformed: {}", exception.what()));
     }
@@ -67,7 +70,10 @@ class RolloutDirectory {
     const Json json = {{"cluster_id", cluster_id_},
                        {"finished_nodes", state.finished_nodes},
                        {"restarting_nodes", state.restarting_nodes},
-                       {"maintenance_nodes", state.maintenance_nodes}};
+                       {"maintenance_nodes", state.maintenance_nodes},
+                       {"running_nodes", state.running_nodes},
+                       {"failed_nodes", state.failed_nodes},
+                       {"owner_id", state.owner_id}};
     return config::write_private_file(state_path_, json.dump() + "\n", /*sync=*/true);
   }
 
@@ -92,8 +98,10 @@ class RolloutDirectory {
   FileDescriptor lock_;
 };
 
-// The node's labels reach the shell as values of variables, so no part of them is parsed as code.
-std::vector<std::string> make_arguments(const std::string& command, const NodeStatus& node) {
+// The node's labels reach the shell as values of variables, so no part of them is parsed as code. After a success, an
+// outer shell writes the node's `boot_epoch` to `result_file`, because the rollout may have been interrupted.
+std::vector<std::string> make_arguments(const std::string& command, const NodeStatus& node,
+                                        const std::filesystem::path& result_file) {
   std::string host = node.info.address.substr(0, node.info.address.rfind(':'));
   if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
   return {"/usr/bin/env",
@@ -104,29 +112,58 @@ std::vector<std::string> make_arguments(const std::string& command, const NodeSt
           "TIERQ_NODE_ZONE=" + node.info.zone,
           "/bin/sh",
           "-c",
-          "--",
-          command};
+          R"(/bin/sh -c -- "$1" && echo "$2" > "$3")",
+          "sh",
+          command,
+          std::to_string(node.info.boot_epoch),
+          result_file.string()};
+}
+
+Task<Status> wait_for_exit(Runtime& runtime, Process& process, NodeId node, std::filesystem::path log_file,
+                           TimePoint deadline) {
+  while (process.is_running()) {
+    if (runtime.now() >= deadline) {
+      co_return absl::DeadlineExceededError(
+          fmt::format("the command for node {} still runs as process {}; its output is in {}", node, process.get_pid(),
+                      log_file.string()));
+    }
+    co_await sleep_for(runtime, kExitPollInterval);
+  }
+  co_return absl::OkStatus();
+}
+
+Task<Status> wait_for_command(Runtime& runtime, const RolloutDirectory& directory, NodeId node, Epoch boot_epoch,
+                              TimePoint deadline) {
+  const std::string identity = config::read_file(directory.get_node_file(node, "process"), kKiB).value_or("");
+  if (std::optional<Process> process = Process::find_by_identity(identity)) {
+    const Status status =
+        co_await wait_for_exit(runtime, *process, node, directory.get_node_file(node, "log"), deadline);
+    if (!status.ok()) co_return status;
+  }
+  const std::string result = config::read_file(directory.get_node_file(node, "result"), kKiB).value_or("");
+  co_return result == fmt::format("{}\n", boot_epoch)
+      ? absl::OkStatus()
+      : absl::AbortedError(fmt::format("the command for node {} has not succeeded", node));
 }
 
 // A command has its own session, so that an interrupted rollout leaves no installation half done.
 Task<Status> run_command(Runtime& runtime, const RolloutDirectory& directory, std::string command, NodeStatus node,
                          TimePoint deadline) {
-  const std::filesystem::path identity_file = directory.get_node_file(node.id, "process");
-  if (std::optional<Process> earlier = Process::find_by_identity(config::read_file(identity_file, kKiB).value_or(""))) {
-    co_return absl::FailedPreconditionError(
-        fmt::format("an earlier command for node {} still runs as process {}", node.id, earlier->get_pid()));
-  }
+  // The operator may have deleted the state of the rollout that started an earlier one.
+  Status status = co_await wait_for_command(runtime, directory, node.id, node.info.boot_epoch, deadline);
+  if (absl::IsDeadlineExceeded(status)) co_return status;
   const std::filesystem::path log_file = directory.get_node_file(node.id, "log");
-  Result<Process> process = Process::spawn({.arguments = make_arguments(command, node), .log_file = log_file});
+  Result<Process> process = Process::spawn(
+      {.arguments = make_arguments(command, node, directory.get_node_file(node.id, "result")), .log_file = log_file});
   if (!process.ok()) co_return process.status();
-  const Status status = config::write_private_file(identity_file, process->get_identity());
-  while (process->is_running() && runtime.now() < deadline) co_await sleep_for(runtime, kExitPollInterval);
-  const std::optional<int> exit_code = process->get_exit_code();
-  if (exit_code == 0) co_return status;
-  co_return absl::AbortedError(fmt::format("the command for node {} {}; its output is in {}", node.id,
-                                           exit_code ? fmt::format("exited with code {}", *exit_code)
-                                                     : fmt::format("still runs as process {}", process->get_pid()),
-                                           log_file.string()));
+  const Status write_status =
+      config::write_private_file(directory.get_node_file(node.id, "process"), process->get_identity());
+  status = co_await wait_for_exit(runtime, *process, node.id, log_file, deadline);
+  if (!status.ok()) co_return status;
+  const int exit_code = process->get_exit_code().value_or(-1);
+  if (exit_code == 0) co_return write_status;
+  co_return absl::AbortedError(fmt::format("the command for node {} exited with code {}; its output is in {}", node.id,
+                                           exit_code, log_file.string()));
 }
 
 void print_progress(const RolloutProgress& progress, Duration elapsed, bool json) {
@@ -154,13 +191,18 @@ Task<Status> run_rollout(AdminClient& admin, bool json, RolloutFlags flags) {
   const Result<ClusterStatus> cluster = co_await admin.get_status();
   if (!cluster.ok()) co_return cluster.status();
   RolloutDirectory directory(flags.directory, cluster->cluster_id);
-  const Result<RolloutState> state = directory.load_state(flags.resumes);
+  const Result<ClusterMap> map = co_await admin.fetch_map();
+  if (!map.ok()) co_return map.status();
+  const bool stores_owners = cluster->get_upgrade().knows_format6 && map->has_format4();
+  const Result<RolloutState> state =
+      directory.load_state(flags.resumes, stores_owners ? admin.get_runtime().get_random().draw_bits() | 1U : 0);
   if (!state.ok()) co_return state.status();
   if (status = directory.save_state(*state); !status.ok()) co_return status;
 
   Runtime& runtime = admin.get_runtime();
   const TimePoint start_time = runtime.now();
   options.restart_node = std::bind_front(run_command, std::ref(runtime), std::cref(directory), flags.command);
+  options.wait_for_command = std::bind_front(wait_for_command, std::ref(runtime), std::cref(directory));
   options.save_state = std::bind_front(&RolloutDirectory::save_state, &directory);
   options.on_progress = [&](const RolloutProgress& progress) {
     print_progress(progress, runtime.now() - start_time, json);
@@ -169,7 +211,8 @@ Task<Status> run_rollout(AdminClient& admin, bool json, RolloutFlags flags) {
   const Result<std::vector<NodeId>> skipped_nodes = co_await rollout.restart_all_nodes();
   if (!skipped_nodes.ok()) {
     co_return absl::AbortedError(
-        fmt::format("{}. To go on, repeat the command with --resume", get_message(skipped_nodes.status())));
+        fmt::format("{}. To go on, repeat the command with --resume. To skip a node that stays down, drain it first",
+                    get_message(skipped_nodes.status())));
   }
   if (json) {
     fmt::print("{}\n", Json{{"skipped_nodes", *skipped_nodes}}.dump());

@@ -180,8 +180,9 @@ Task<Status> AdminClient::abandon_groups(std::vector<GroupId> groups) {
       .status();
 }
 
-Task<Status> AdminClient::set_maintenance(NodeId node, std::optional<Duration> max_downtime) {
-  co_return (co_await call_leader(control::SetMaintenance{runtime_.get_random().draw_bits(), node, max_downtime}))
+Task<Status> AdminClient::set_maintenance(NodeId node, std::optional<Duration> max_downtime, std::uint64_t owner_id) {
+  co_return (
+      co_await call_leader(control::SetMaintenance{runtime_.get_random().draw_bits(), node, max_downtime, owner_id}))
       .status();
 }
 

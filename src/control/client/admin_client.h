@@ -85,8 +85,9 @@ class AdminClient {
   Task<Status> change_disk(DiskId disk, DiskAction action);
 
   // Delays the repair of `node` until it has been down for `max_downtime`, each time. No value ends the maintenance.
-  // Fails with kFailedPrecondition if `check_stop` would find an obstacle.
-  Task<Status> set_maintenance(NodeId node, std::optional<Duration> max_downtime);
+  // Fails with kFailedPrecondition if `check_stop` would find an obstacle. With an `owner_id`, this changes no other
+  // owner's maintenance.
+  Task<Status> set_maintenance(NodeId node, std::optional<Duration> max_downtime, std::uint64_t owner_id = 0);
 
   Task<Result<StopVerdict>> check_stop(std::vector<NodeId> nodes);
   Task<Status> report_rollout(RolloutProgress progress);

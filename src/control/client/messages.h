@@ -153,6 +153,7 @@ struct SetMaintenance {
   std::uint64_t request_id = 0;
   NodeId node = 0;
   std::optional<Duration> max_downtime;
+  std::uint64_t owner_id = 0;  // Of a rollout, which starts and ends only its own maintenance.
 };
 
 struct PauseRebalance {

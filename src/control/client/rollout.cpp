@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "control/client/rollout_messages.h"
 #include "runtime/concurrent_loop.h"
 
@@ -40,7 +42,8 @@ Task<Result<std::vector<NodeId>>> Rollout::restart_all_nodes() {
 }
 
 Task<Status> Rollout::restart_domains() {
-  Status status = co_await wait_for_restarts(runtime_.now() + options_.max_downtime);
+  Status status = co_await wait_for_earlier_commands();
+  if (status.ok()) status = co_await wait_for_restarts(runtime_.now() + options_.max_downtime);
   while (status.ok()) {
     const Result<std::vector<NodeId>> nodes = co_await acquire_nodes();
     if (!nodes.ok()) co_return nodes.status();
@@ -69,6 +72,14 @@ std::vector<NodeId> Rollout::list_next_nodes() const {
   return nodes;
 }
 
+std::vector<NodeId> Rollout::list_stopped_nodes() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [id, node] : nodes_) {
+    if (state_.failed_nodes.contains(id) && !node.info.up && !node.info.draining) nodes.push_back(id);
+  }
+  return nodes;
+}
+
 // A domain with more members in a group than the group can spare is restarted in parts.
 Task<Result<std::vector<NodeId>>> Rollout::acquire_nodes() {
   const TimePoint deadline = runtime_.now() + options_.wait_timeout;
@@ -81,6 +92,7 @@ Task<Result<std::vector<NodeId>>> Rollout::acquire_nodes() {
       obstacle = get_message(status);
       continue;
     }
+    if (std::vector<NodeId> nodes = list_stopped_nodes(); !nodes.empty()) co_return nodes;
     // After an interruption, nodes of the previous domain may still be restarting.
     (co_await end_maintenance()).IgnoreError();
     if (!state_.maintenance_nodes.empty()) {
@@ -110,24 +122,29 @@ Task<Result<std::vector<NodeId>>> Rollout::acquire_nodes() {
 
 // The leader judges each node beside all that are in maintenance, so two operators cannot stop too many together.
 Task<Status> Rollout::start_maintenance(std::vector<NodeId> nodes) {
-  std::erase_if(nodes, [&](NodeId id) { return nodes_.at(id).max_downtime && !state_.maintenance_nodes.contains(id); });
+  std::erase_if(nodes, [&](NodeId id) { return state_.owner_id == 0 && nodes_.at(id).max_downtime; });
   state_.maintenance_nodes.insert(nodes.begin(), nodes.end());
   if (Status status = options_.save_state(state_); !status.ok()) co_return status;
   co_return co_await run_concurrently(runtime_, nodes.size(), kMaxChangeCount, [&](std::size_t index) {
-    return admin_.set_maintenance(nodes[index], options_.max_downtime);
+    return admin_.set_maintenance(nodes[index], options_.max_downtime, state_.owner_id);
   });
 }
 
-// A node that has not returned keeps its maintenance, so that its repair starts only after `max_downtime`.
+// A node that has not returned keeps its maintenance, so that its repair starts only after `max_downtime`. So does one
+// that its command may still stop.
 Task<Status> Rollout::end_maintenance() {
   if (state_.maintenance_nodes.empty()) co_return absl::OkStatus();
   Status status = co_await refresh_nodes();
   if (!status.ok()) co_return status;
   std::erase_if(state_.maintenance_nodes, [&](NodeId id) { return !nodes_.contains(id); });
   std::vector<NodeId> nodes(state_.maintenance_nodes.begin(), state_.maintenance_nodes.end());
-  std::erase_if(nodes, [&](NodeId id) { return !nodes_.at(id).info.up && !nodes_.at(id).info.out; });
+  std::erase_if(nodes, [&](NodeId id) {
+    const NodeInfo& node = nodes_.at(id).info;
+    return (!node.up && !node.out && !node.draining) || state_.running_nodes.contains(id) ||
+           state_.restarting_nodes.contains(id);
+  });
   status = co_await run_concurrently(runtime_, nodes.size(), kMaxChangeCount, [&](std::size_t index) {
-    return admin_.set_maintenance(nodes[index], std::nullopt);
+    return admin_.set_maintenance(nodes[index], std::nullopt, state_.owner_id);
   });
   if (!status.ok()) co_return status;
   for (const NodeId id : nodes) state_.maintenance_nodes.erase(id);
@@ -138,19 +155,44 @@ Task<Status> Rollout::restart_nodes(std::vector<NodeId> nodes) {
   if (Status status = co_await refresh_nodes(); !status.ok()) co_return status;
   std::erase_if(nodes, [&](NodeId id) { return !nodes_.contains(id); });
   set_activity("restarting " + format_nodes(nodes));
+  for (const NodeId id : nodes) state_.running_nodes[id] = nodes_.at(id).info.boot_epoch;
+  if (Status status = options_.save_state(state_); !status.ok()) co_return status;
   const TimePoint deadline = runtime_.now() + options_.max_downtime;
   Status command_status;
   const auto restart_node = [&](std::size_t index) -> Task<Status> {
     const NodeStatus& node = nodes_.at(nodes[index]);
     const Status status = co_await options_.restart_node(node, deadline);
     command_status.Update(status);
-    if (status.ok()) state_.restarting_nodes[node.id] = node.info.boot_epoch;
-    co_return options_.save_state(state_);
+    co_return record_command_result(node.id, status);
   };
   Status status = co_await run_concurrently(runtime_, nodes.size(), nodes.size(), restart_node);
   if (status.ok()) status = co_await wait_for_restarts(deadline);
   command_status.Update(status);
   co_return command_status;
+}
+
+Task<Status> Rollout::wait_for_earlier_commands() {
+  const TimePoint deadline = runtime_.now() + options_.max_downtime;
+  while (!state_.running_nodes.empty()) {
+    set_activity("waiting for the earlier command of " + format_nodes(std::views::keys(state_.running_nodes)));
+    const auto [id, boot_epoch] = *state_.running_nodes.begin();
+    const Status result = co_await options_.wait_for_command(id, boot_epoch, deadline);
+    if (absl::IsDeadlineExceeded(result)) co_return result;
+    if (Status status = record_command_result(id, result); !status.ok()) co_return status;
+  }
+  co_return absl::OkStatus();
+}
+
+Status Rollout::record_command_result(NodeId node, const Status& result) {
+  if (absl::IsDeadlineExceeded(result)) return absl::OkStatus();
+  auto entry = state_.running_nodes.extract(node);
+  if (result.ok()) {
+    state_.restarting_nodes.insert(std::move(entry));
+    state_.failed_nodes.erase(node);
+  } else {
+    state_.failed_nodes.insert(node);
+  }
+  return options_.save_state(state_);
 }
 
 Task<Status> Rollout::wait_for_restarts(TimePoint deadline) {

@@ -172,7 +172,8 @@ Result<StateChange> Leader::plan_change(const control::SetMaintenance& request) 
       return absl::FailedPreconditionError(fmt::format("node {} must not stop: {}", request.node, verdict->obstacle));
   }
   return StateChange{.request_id = request.request_id,
-                     .maintenance = table.replace_entry(request.node, request.max_downtime)};
+                     .maintenance = table.replace_entry(request.node, request.max_downtime,
+                                                        state_.get_map().has_format4() ? request.owner_id : 0)};
 }
 
 Result<StateChange> Leader::plan_change(const control::FinalizeUpgrade& request) {

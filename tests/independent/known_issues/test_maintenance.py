@@ -5,7 +5,7 @@ import subprocess
 import time
 import unittest
 
-from harness import TmpfsTest, expect_failure, require_condition, run_nft, wait_until
+from harness import TmpfsTest, require_condition, run_nft, wait_until
 from load import start_load
 
 # Steps of a rollout's command. `RolloutTest.apply_steps` stops or starts the node, and then deletes the file.
@@ -43,7 +43,6 @@ class RolloutTest(TmpfsTest):
         require_condition(self.apply_steps_until(lambda: rollout.poll() is not None, 150), "the rollout does not end")
         return rollout.returncode
 
-    @expect_failure
     def test_a_resumed_rollout_waits_for_a_running_command(self):
         client = self.start_racks("abcdeedcba")
         steps = ["touch started-$TIERQ_NODE_ID", "until test $TIERQ_NODE_ID != 1 -o -e installed; do sleep 0.1; done",
@@ -62,7 +61,6 @@ class RolloutTest(TmpfsTest):
         self.apply_steps_until(lambda: False, 3)
         self.assert_no_failures(client.list_failures("PUT", [f"/bucket/{key}" for key in range(16)], bytes(100_000)))
 
-    @expect_failure
     def test_a_resumed_rollout_repeats_a_command_that_left_its_node_down(self):
         self.start_racks("abcdefghij")
         steps = ["echo $TIERQ_NODE_ID >> calls", STOP_NODE, "test $TIERQ_NODE_ID != 2 -o -e fixed || exit 1",
@@ -74,7 +72,6 @@ class RolloutTest(TmpfsTest):
         self.finish_rollout(self.start_rollout(steps, *flags, "--resume"))
         self.assertEqual((self.directory / "calls").read_text().split().count("2"), 2, "the commands for node 2")
 
-    @expect_failure
     def test_writes_succeed_during_two_concurrent_rollouts(self):
         client = self.start_racks("abcdeabcde")
         load = start_load(self, client, "PUT", ["/bucket/key"], 1, bytes(100_000), period=0.2)
@@ -114,7 +111,6 @@ class MaintenanceTest(TmpfsTest):
         time.sleep(10)
         self.assert_no_failures(client.list_failures("GET", paths, fields={"x-tierq-timeout-ms": "8000"}))
 
-    @expect_failure
     def test_the_maximum_downtime_holds_across_restarts_of_the_controllers(self):
         max_downtime, tolerance = 30, 8
         cluster = self.start_cluster(11, controller_count=3, controller={"out_timeout": "4s"})

@@ -60,7 +60,7 @@ class RolloutTest : public testing::Test {
   SimClusterConfig config_;
   std::unique_ptr<FleetSimulation> fleet_;
   Rollout::Options options_;
-  RolloutState state_;
+  RolloutState state_{.owner_id = 1};
 };
 
 TEST_F(RolloutTest, StopCheckSeesANodeThatHasJustDied) {
@@ -141,7 +141,7 @@ TEST_F(RolloutTest, StopsAfterTwoFailuresAndResumesAtANewLeader) {
 
 TEST_F(RolloutTest, ResumesOnlyAfterTheInterruptedDomainHasReturned) {
   start_cluster(12, 12);
-  ASSERT_TRUE(fleet_->run_task(fleet_->get_admin().set_maintenance(0, 1h)).ok());
+  ASSERT_TRUE(fleet_->run_task(fleet_->get_admin().set_maintenance(0, 1h, state_.owner_id)).ok());
   state_.maintenance_nodes = {0};
   kill_node(0);
   fleet_->get_simulator().run_for(3s);
@@ -151,6 +151,57 @@ TEST_F(RolloutTest, ResumesOnlyAfterTheInterruptedDomainHasReturned) {
   restart_node(0);
   EXPECT_THAT(run_rollout().value(), IsEmpty());
   EXPECT_EQ(fleet_->get_rebooted_nodes().size(), 12);
+}
+
+TEST_F(RolloutTest, KeepsANodeInMaintenanceAndStopsNoOtherWhileItsCommandRuns) {
+  start_cluster(12, 12);
+  const auto reboot_node = options_.restart_node;
+  Status command_status = absl::DeadlineExceededError("the command still runs");
+  options_.restart_node = [&](const NodeStatus&, TimePoint) -> Task<Status> { co_return command_status; };
+  options_.wait_for_command = [&](NodeId, Epoch, TimePoint) -> Task<Status> { co_return command_status; };
+  EXPECT_EQ(run_rollout().status(), command_status);
+  options_.restart_node = reboot_node;
+  EXPECT_EQ(run_rollout().status(), command_status);
+  EXPECT_THAT(fleet_->get_rebooted_nodes(), IsEmpty());
+  EXPECT_THAT(list_maintenance_nodes(), ElementsAre(0));
+
+  restart_node(0);
+  command_status = absl::OkStatus();
+  EXPECT_THAT(run_rollout().value(), IsEmpty());
+  EXPECT_THAT(fleet_->get_rebooted_nodes(), ElementsAre(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11));
+}
+
+TEST_F(RolloutTest, RepeatsAFailedCommandThatLeftItsNodeDownUntilThatIsDrained) {
+  start_cluster(12, 6);
+  const auto reboot_node = options_.restart_node;
+  options_.wait_timeout = 10s;
+  options_.restart_node = [&](const NodeStatus& node, TimePoint) -> Task<Status> {
+    kill_node(node.id);
+    co_return absl::AbortedError("exit code 1");
+  };
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_EQ(get_message(run_rollout().status()), "exit code 1");
+    fleet_->get_simulator().run_for(3s);
+  }
+  ASSERT_TRUE(fleet_->run_task(fleet_->get_admin().change_node(6, NodeAction::kDrain)).ok());
+  options_.restart_node = reboot_node;
+  EXPECT_THAT(run_rollout().value(), ElementsAre(6));
+  EXPECT_EQ(fleet_->get_rebooted_nodes().at(0), 0);
+}
+
+TEST_F(RolloutTest, KeepsItsMaintenanceWhenAnotherRolloutEndsItsOwn) {
+  constexpr std::uint64_t kOtherOwnerId = 3;
+  start_cluster(12, 12);
+  AdminClient& admin = fleet_->get_admin();
+  ASSERT_TRUE(fleet_->run_task(admin.set_maintenance(0, 1h, kOtherOwnerId)).ok());
+  options_.restart_node = [&](const NodeStatus&, TimePoint) -> Task<Status> {
+    EXPECT_TRUE((co_await admin.set_maintenance(0, std::nullopt, kOtherOwnerId)).ok());
+    co_return absl::DeadlineExceededError("the command still runs");
+  };
+  EXPECT_FALSE(run_rollout().ok());
+  EXPECT_THAT(list_maintenance_nodes(), ElementsAre(0));
+  ASSERT_TRUE(fleet_->run_task(admin.set_maintenance(0, std::nullopt)).ok());
+  EXPECT_THAT(list_maintenance_nodes(), IsEmpty());
 }
 
 TEST_F(RolloutTest, StopsIfACommandFailsOrRestartsNothing) {

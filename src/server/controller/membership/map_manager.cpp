@@ -100,10 +100,15 @@ MapManager::MapManager(const ControllerConfig& config, Runtime& runtime, const C
 }
 
 void MapManager::adopt_observations(const NodeObservations& observations) {
-  for (const auto& [id, process_id, write_count, silence, is_unreachable] : observations) {
-    if (id >= get_map().nodes.size() || get_map().nodes[id].process_id != process_id) continue;
-    reports_.set_earlier_write_count(id, write_count);
-    detector_.adopt_silence(id, silence);
+  for (const NodeObservation& observation : observations) {
+    const NodeId id = observation.node;
+    if (id >= get_map().nodes.size() || get_map().nodes[id].process_id != observation.process_id) continue;
+    reports_.set_earlier_write_count(id, observation.write_count);
+    if (get_liveness(get_map().nodes[id]) == Liveness::kDown && observation.downtime > get_downtime(id)) {
+      adopted_down_times_[id] = runtime_.now() - observation.downtime;
+      detector_.set_earlier_silence(id, observation.downtime + detector_.get_down_timeout());
+    }
+    detector_.adopt_silence(id, observation.silence);
   }
 }
 
@@ -112,10 +117,18 @@ NodeObservations MapManager::make_observations() const {
   for (std::size_t index = 0; index < get_map().nodes.size() && observations.size() < kMaxObservationCount; ++index) {
     const auto id = static_cast<NodeId>(index);
     const NodeInfo& node = get_map().nodes[id];
-    if (!node.address.empty())
-      observations.push_back({id, node.process_id, reports_.get_write_count(id), detector_.describe_silence(id)});
+    if (node.address.empty()) continue;
+    observations.push_back({id, node.process_id, reports_.get_write_count(id), detector_.describe_silence(id)});
+    if (get_map().is_upgrade_finalized() && get_liveness(node) == Liveness::kDown)
+      observations.back().downtime = get_downtime(id);
   }
   return observations;
+}
+
+Duration MapManager::get_downtime(NodeId node) const {
+  const auto adopted = adopted_down_times_.find(node);
+  const TimePoint down_time = adopted != adopted_down_times_.end() ? adopted->second : state_.get_down_time(node);
+  return runtime_.now() - std::min(down_time, runtime_.now());
 }
 
 // Every epoch costs each node a message, so this keeps the messages per second constant as the cluster grows.
@@ -185,6 +198,7 @@ Status MapManager::queue_registration(control::Heartbeat heartbeat) {
 }
 
 void MapManager::advance_time(Duration elapsed) {
+  std::erase_if(adopted_down_times_, [&](const auto& entry) { return get_map().nodes[entry.first].up; });
   detector_.advance_time(get_map(), elapsed);
   flap_damper_.advance_time(get_map(), detector_, elapsed);
   if (std::set<NodeId> nodes = list_absent_nodes(); std::exchange(absent_nodes_, nodes) != nodes)
@@ -218,8 +232,7 @@ Liveness MapManager::compute_liveness(NodeId node, Liveness current) const {
   }
   if (liveness != Liveness::kOut || current == Liveness::kOut) return liveness;
   const std::optional<Duration> max_downtime = state_.get_maintenance().find_max_downtime(node);
-  const bool is_delayed =
-      max_downtime && (current == Liveness::kUp || runtime_.now() - state_.get_down_time(node) < *max_downtime);
+  const bool is_delayed = max_downtime && (current == Liveness::kUp || get_downtime(node) < *max_downtime);
   return is_delayed ? Liveness::kDown : Liveness::kOut;
 }
 

@@ -75,6 +75,10 @@ class MapManager {
   [[nodiscard]] std::set<NodeId> list_absent_nodes() const;
   void schedule_plan(Duration interval);
   void update_intervals();
+
+  // Includes the time that earlier leaders have counted, which a controller that has restarted since lacks.
+  [[nodiscard]] Duration get_downtime(NodeId node) const;
+
   void update_liveness();
   void update_placement(const std::set<DiskId>& emptied_disks);
 
@@ -92,7 +96,8 @@ class MapManager {
   Epoch min_write_epoch_ = 0;
   std::size_t remaining_move_count_ = 0;
   std::size_t declared_lost_count_ = 0;  // At the last `advance_time`.
-  std::set<NodeId> absent_nodes_;        // The same.
+  std::map<NodeId, TimePoint> adopted_down_times_;
+  std::set<NodeId> absent_nodes_;  // The same.
 
   // The least time since the last plan, for changes that requests wait for and for all others.
   Duration urgent_interval_{};

@@ -15,6 +15,9 @@ struct NodeObservation {
   std::uint64_t write_count = 0;  // The highest `NodeReport::write_count`.
   FailureDetector::Silence silence;
   bool is_unreachable = false;  // See `NodeProber`.
+
+  wire::Format4Marker format4_marker;
+  Duration downtime{};  // Of a node that is down but not out. Only once the upgrade is finalized.
 };
 
 using NodeObservations = std::vector<NodeObservation>;

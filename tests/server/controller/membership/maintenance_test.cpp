@@ -29,6 +29,21 @@ TEST_F(MaintenanceTest, DelaysRepairByTheMaxDowntimeAcrossAFailover) {
   EXPECT_TRUE(get_map().nodes[4].out);
 }
 
+TEST_F(MaintenanceTest, CountsTheDowntimeAcrossRestartsOfAllControllers) {
+  ASSERT_TRUE(set_maintenance(4, 60s).ok());
+  kill_node(nodes_[4]);
+  const TimePoint start_time = simulator_.now();
+  for (std::size_t index = 0; index < kControllerCount; ++index) {
+    simulator_.run_for(8s);
+    kill_controller(index);
+    start_controller(index);
+  }
+  simulator_.run_for(start_time + 59s - simulator_.now());
+  EXPECT_FALSE(get_map().nodes[4].out);
+  simulator_.run_for(7s);
+  EXPECT_TRUE(get_map().nodes[4].out);
+}
+
 TEST_F(MaintenanceTest, LeavesOtherNodesToTheOutTimeoutAndEndsAtOnce) {
   ASSERT_TRUE(set_maintenance(4, 1h).ok());
   kill_node(nodes_[4]);
