@@ -11,6 +11,7 @@
 #include "control/consensus/etcd/etcd_store.h"
 #include "runtime/signal.h"
 #include "runtime/storage_keys.h"
+#include "runtime/tls/tls_context.h"
 #include "scheduling/registry/policies.h"
 #include "server/controller/controller.h"
 #include "server/node/node.h"
@@ -90,18 +91,39 @@ void add_role_command(CLI::App& program, const char* name, const char* descripti
   set_action(*command, [config_file, run] { return run(*config_file); });
 }
 
+// A process starts with an expired certificate, because its other listeners still work.
+Status check_certificate_periods(const std::vector<std::string>& certificate_files) {
+  Status status;
+  for (const std::string& file : certificate_files) {
+    if (!file.empty()) status.Update(check_certificate_period(file));
+  }
+  return status;
+}
+
 Status check_config_file(const std::string& kind, const std::filesystem::path& path) {
-  if (kind == "node") return config::load_node_file(path).status();
-  if (kind == "gateway") return config::load_gateway_file(path).status();
+  if (kind == "node") {
+    const Result<config::NodeFile> file = config::load_node_file(path);
+    if (!file.ok()) return file.status();
+    return check_certificate_periods({file->tls.certificate_file, file->monitoring.http.tls_certificate_file});
+  }
+  if (kind == "gateway") {
+    const Result<config::GatewayFile> file = config::load_gateway_file(path);
+    if (!file.ok()) return file.status();
+    return check_certificate_periods(
+        {file->tls.certificate_file, file->monitoring.http.tls_certificate_file, file->s3.tls_certificate_file});
+  }
   if (kind == "controller") {
     const Result<config::ControllerFile> file = config::load_controller_file(path);
-    return file.ok() ? validate_config(file->controller) : file.status();
+    if (Status status = file.ok() ? validate_config(file->controller) : file.status(); !status.ok()) return status;
+    return check_certificate_periods(
+        {file->tls.certificate_file, file->monitoring.http.tls_certificate_file, file->etcd_tls.certificate_file});
   }
   // A stored cluster file must load without its certificate, or the cluster could not be stopped.
   const Result<config::LocalClusterConfig> file = config::load_cluster_file(path);
   if (!file.ok()) return file.status();
-  return config::check_certificate_files(
+  const Status status = config::check_certificate_files(
       {.certificate_file = file->s3.tls_certificate_file, .key_file = file->s3.tls_key_file});
+  return status.ok() ? check_certificate_periods({file->s3.tls_certificate_file}) : status;
 }
 
 }  // namespace

@@ -105,12 +105,12 @@ Task<Status> apply_tenant_file(AdminClient& admin, bool json, std::string file, 
   std::vector<TenantChange> batch;
   std::vector<std::size_t> changed_indexes;
   for (const config::TenantDefinition& tenant : *listed) {
-    batch.push_back(TenantChange::for_policy(TenantAction::kAddOrSet, tenant.name, tenant.policy, tenant.terms));
     const auto previous = outcome.previous.find(tenant.name);
     const bool exists = previous != outcome.previous.end();
-    append_class_changes(tenant.name, exists ? previous->second.policy.classes : std::vector<TrafficClass>(),
-                         tenant.policy.classes, batch);
-    batch.back().terms = tenant.terms;  // The last change of a tenant stands for all in the output.
+    // Leaders of earlier releases know only kAddOrSet.
+    const bool has_classes = !tenant.policy.classes.empty() || (exists && !previous->second.policy.classes.empty());
+    batch.push_back(TenantChange::for_policy(has_classes ? TenantAction::kDefine : TenantAction::kAddOrSet, tenant.name,
+                                             tenant.policy, tenant.terms));
     if (exists && previous->second.policy == tenant.policy && previous->second.terms == tenant.terms) continue;
     reservation_increase += tenant.policy.reservation - (exists ? previous->second.policy.reservation : 0);
     changed_indexes.push_back(batch.size() - 1);

@@ -32,6 +32,11 @@ Status check_batch_size(const std::vector<TenantChange>& changes) {
                                                     change.name.size(), kMaxTenantNameLength));
     }
   }
+  constexpr std::size_t kMaxBatchSize = kMaxFrameSize - kKiB;
+  if (const std::size_t size = wire::get_message_size(changes); size > kMaxBatchSize) {
+    return absl::InvalidArgumentError(
+        fmt::format("a batch of {} bytes of tenant changes exceeds the limit of {}: split it", size, kMaxBatchSize));
+  }
   return absl::OkStatus();
 }
 
@@ -107,8 +112,8 @@ Task<Result<ClusterMap>> AdminClient::fetch_map() {
 Task<Result<std::vector<Tenant>>> AdminClient::change_tenants(std::vector<TenantChange> changes,
                                                               TenantChangeOptions options) {
   if (const Status status = check_batch_size(changes); !status.ok()) co_return status;
-  auto reply =
-      co_await call_leader(control::ChangeTenants{runtime_.get_random().draw_bits(), std::move(changes), options});
+  auto reply = co_await explain_unimplemented(
+      call_leader(control::ChangeTenants{runtime_.get_random().draw_bits(), std::move(changes), options}));
   if (!reply.ok()) co_return reply.status();
   co_return std::move(reply->tenants);
 }

@@ -33,7 +33,9 @@ enum class TenantAction : std::uint8_t {
   kRemoveKey,
   kSetClass,
   kRemoveClass,
-  kMaxValue = kRemoveClass,
+
+  kDefine,  // As kAddOrSet, and replaces all classes.
+  kMaxValue = kDefine,
 };
 
 // Fields without a value keep the class's value, or the default for a new class.
@@ -71,11 +73,15 @@ struct TenantChange {
   std::string access_key;     // For kRemoveKey.
   ClassChange traffic_class;  // For kSetClass and kRemoveClass.
 
+  std::vector<TrafficClass> classes;  // For kDefine.
+
   // Returns a change that sets every field of `policy` and `terms`.
   static TenantChange for_policy(TenantAction action, std::string name, const TenantPolicy& policy,
                                  const TenantTerms& terms = {}) {
-    return {action,        std::move(name), policy.tier, policy.reservation, policy.weight, policy.limit,
-            !policy.limit, policy.burst,    terms,       !terms.quota_bytes};
+    TenantChange change{action,        std::move(name), policy.tier, policy.reservation, policy.weight, policy.limit,
+                        !policy.limit, policy.burst,    terms,       !terms.quota_bytes};
+    if (action == TenantAction::kDefine) change.classes = policy.classes;
+    return change;
   }
 };
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <openssl/err.h>
+#include <openssl/pem.h>
 
 #include <array>
 
@@ -36,6 +37,19 @@ Result<TlsContext> load_tls_context(const TlsFiles& files) {
     return make_load_error("key file", files.key_file);
   }
   return context;
+}
+
+Status check_certificate_period(const std::string& file) {
+  const std::unique_ptr<BIO, decltype(&BIO_free)> input(BIO_new_file(file.c_str(), "r"), &BIO_free);
+  const std::unique_ptr<X509, decltype(&X509_free)> certificate(
+      input ? PEM_read_bio_X509_AUX(input.get(), nullptr, nullptr, nullptr) : nullptr, &X509_free);
+  if (!certificate) return make_load_error("certificate file", file);
+  const int order =
+      X509_cmp_timeframe(nullptr, X509_get0_notBefore(certificate.get()), X509_get0_notAfter(certificate.get()));
+  if (order == 0) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("the TLS certificate \"{}\" {}", file,
+                  order > 0 ? "has expired: renew it" : "is not valid yet: check this machine's clock"));
 }
 
 // An empty `host` would turn the comparison off, and no certificate is issued for "?".

@@ -14,6 +14,9 @@ using TlsContext = std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)>;
 // Returns a context for clients and servers of TLS 1.2 or later. The error names the file.
 Result<TlsContext> load_tls_context(const TlsFiles& files);
 
+// Fails unless the first certificate of `file` is valid now. Any later one may be an expired alternative path.
+Status check_certificate_period(const std::string& file);
+
 // Makes a client's handshake fail unless a trusted authority issued the server's certificate for `host`, which is a
 // name or an IP address.
 void expect_tls_host(SSL& session, const std::string& host);

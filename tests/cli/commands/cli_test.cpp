@@ -374,6 +374,38 @@ TEST_F(CliTest, AppliesATenantFileAndAdministersNodes) {
   EXPECT_EQ(run_for_json("tierq config check gateway \"$DIR/gateway-0/config.toml\"")["valid"], true);
 }
 
+TEST_F(CliTest, TheClassesOfATenantFileDoNotCountAsTenants) {
+  ASSERT_EQ(run_script("tierq cluster up --directory \"$DIR\" --nodes 9 --gateways 1 --config small.toml"), 0)
+      << output;
+  std::string text;
+  for (int tenant = 0; tenant < 14'000; ++tenant) {
+    text += fmt::format("[[tenant]]\nname = 'tenant-{}'\n", tenant);
+    for (int index = 0; index < 4; ++index) text += fmt::format("[[tenant.class]]\nname = 'class-{}'\n", index);
+  }
+  write_file("tenants.toml", text);
+  EXPECT_EQ(run_script(R"(tierq tenant apply tenants.toml --dry-run --timeout 5m --directory "$DIR" | tail -n 1)"), 0);
+  EXPECT_THAT(output, HasSubstr("14000 added"));
+}
+
+TEST_F(CliTest, TheConfigCheckRefusesAnExpiredCertificate) {
+  write_file("gateway.toml",
+             "controllers = ['a:1']\nsecret_file = 'secret'\n[s3]\ntls_certificate_file = "
+             "'certificate.pem'\ntls_key_file = 'key.pem'\n");
+  ASSERT_EQ(run_script("tierq secret generate secret && openssl req -newkey ed25519 -noenc -subj /CN=test -keyout "
+                       "key.pem -out request.pem"),
+            0)
+      << output;
+  const auto check_config = [&](int day_count) {
+    return run_script(
+        fmt::format("openssl x509 -req -in request.pem -key key.pem -days {} -out certificate.pem && tierq config "
+                    "check gateway gateway.toml",
+                    day_count));
+  };
+  EXPECT_EQ(check_config(1), 0) << output;
+  EXPECT_EQ(check_config(-1), 2);
+  EXPECT_THAT(output, HasSubstr("certificate.pem\" has expired"));
+}
+
 TEST_F(CliTest, RolloutStopsAndResumesAndPassesLabelsAsText) {
   ASSERT_EQ(run_script("tierq cluster up --directory \"$DIR\" --nodes 11 --gateways 1 --config small.toml"), 0)
       << output;

@@ -16,7 +16,6 @@ class ConfigurationTest(TmpfsTest):
         path.write_text("".join(f'[[tenant]]\nname = "tenant-{index}"\n{settings}\n{classes}' for index in indices))
         return path
 
-    @expect_failure
     def test_a_tenant_file_applies_to_tenants_with_many_keys(self):
         cluster = self.start_cluster()
         cluster.run_command("tenant", "apply", self.write_tenant_file(range(32), 4))
@@ -24,7 +23,6 @@ class ConfigurationTest(TmpfsTest):
                                                            "bucket", "--prefix", "p" * 1000), range(3200), 32)
         self.assert_command_succeeds(cluster, "tenant", "apply", self.write_tenant_file(range(32), 4, "weight = 2"))
 
-    @expect_failure
     def test_a_tenant_file_can_have_14000_tenants_with_classes(self):
         path = self.write_tenant_file(range(14_000), 4)
         self.assert_command_succeeds(self.start_cluster(), "tenant", "apply", path, "--timeout", "60s")
@@ -39,7 +37,6 @@ class ConfigurationTest(TmpfsTest):
         status = pathlib.Path(f"/proc/{cluster.processes['gateway-0'].pid}/status").read_text()
         self.assertLess(int(re.search(r"VmRSS:\s*(\d+)", status)[1]) // KIB, 1024 + 256, "the resident MiB")
 
-    @expect_failure
     def test_the_config_check_reports_an_expired_certificate(self):
         new_key = "openssl req -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc"
         subprocess.run(["sh", "-ec", f"""umask 077

@@ -83,6 +83,15 @@ Status update_tenant(Tenant& tenant, const TenantChange& change, Runtime& runtim
   return error ? absl::InvalidArgumentError(*error) : absl::OkStatus();
 }
 
+Status replace_classes(Tenant& tenant, const std::vector<TrafficClass>& classes, Runtime& runtime) {
+  std::vector<TenantChange> changes;
+  append_class_changes(tenant.name, tenant.policy.classes, classes, changes);
+  for (const TenantChange& change : changes) {
+    if (Status status = update_tenant(tenant, change, runtime); !status.ok()) return status;
+  }
+  return absl::OkStatus();
+}
+
 // The table with the changes of one batch laid over it.
 class TenantBatch {
  public:
@@ -95,14 +104,17 @@ class TenantBatch {
     if (tenant && change.action == TenantAction::kAdd) {
       return absl::AlreadyExistsError(fmt::format("tenant {:?} already exists", change.name));
     }
-    if (!tenant && change.action != TenantAction::kAdd && change.action != TenantAction::kAddOrSet) {
+    if (!tenant && change.action != TenantAction::kAdd && change.action != TenantAction::kAddOrSet &&
+        change.action != TenantAction::kDefine) {
       return absl::NotFoundError(fmt::format("tenant {:?} does not exist", change.name));
     }
     if (change.action == TenantAction::kRemove) return *std::exchange(tenant, std::nullopt);
     if (!tenant) tenant = Tenant{.id = ++last_id_, .name = change.name};
     if (tenant->access_key.empty()) generate_keys(*tenant, runtime_);
-    if (const Status status = update_tenant(*tenant, change, runtime_); !status.ok())
-      return Status(status.code(), fmt::format("tenant {:?}: {}", change.name, get_message(status)));
+    Status status = update_tenant(*tenant, change, runtime_);
+    if (status.ok() && change.action == TenantAction::kDefine)
+      status = replace_classes(*tenant, change.classes, runtime_);
+    if (!status.ok()) return Status(status.code(), fmt::format("tenant {:?}: {}", change.name, get_message(status)));
     return *tenant;
   }
 

@@ -71,6 +71,17 @@ TEST_F(KeyAndClassTest, RefusesABadKeyWithTheCause) {
   EXPECT_THAT(get_error(add_key()), HasSubstr("100 added keys"));
 }
 
+TEST_F(KeyAndClassTest, ADefinitionReplacesAllClassesButNoneThatAKeySelects) {
+  const auto define_classes = [&](std::vector<TrafficClass> classes) {
+    return change_tenant(TenantChange::for_policy(kDefine, "", {.classes = std::move(classes)}));
+  };
+  ASSERT_TRUE(define_classes({{"first"}, {"second"}}).ok());
+  ASSERT_TRUE(add_key({.class_name = "second"}).ok());
+  const std::vector<TrafficClass> classes = {{.name = "second", .weight = 2}, {"third"}};
+  EXPECT_THAT(define_classes(classes)->policy.classes, testing::UnorderedElementsAreArray(classes));
+  EXPECT_THAT(get_error(define_classes({})), HasSubstr("remove the key first"));
+}
+
 TEST_F(KeyAndClassTest, BoundsTheSizeOfAllKeys) {
   std::vector<TenantChange> changes;
   Status status;
