@@ -16,7 +16,7 @@ because it counted as current every node that was up in the restored map.
 
 ## Fix
 - A member counts as current only once this leader has its report, so no copy is admitted on the word of a restored map.
-- `OlderCopyTable` tracks the waiting nodes, and the status names them. If they hold most slots, the status fails with that text.
+- `OlderCopyTable` tracks the waiting nodes, and the status names them. If they hold over two thirds of the slots, the status fails with that text.
 - If five members of a group wait, `recover` runs. It takes the nodes' map, since etcd's may have moved slots since, and etcd's later keys. For each accepted volume the map names a process id with the volume's tag, which no process ever had. That one value answers all three signs.
 - A group with seven such copies is marked like an abandoned one, so that revoked ACLs and lifecycle rules do not return.
 
@@ -24,3 +24,5 @@ A first criterion was "the group cannot get five sources". It would have let one
 
 ## Tests
 `NewerEtcdTest.*`. Two of them guard the refusals: the current volumes serve again without a recovery, and no recovery accepts four copies. `test_a_cluster_starts_from_staggered_snapshots` runs real processes.
+
+Three tests of `WitnessTest` expected that four of seven copies are admitted beside two current volumes. They now expect that none is.

@@ -175,7 +175,7 @@ class ControllerProcess final : public Controller {
   Result<ClusterStatus> complete_status(ClusterStatus status) {
     if (!is_leader()) return make_not_leader_error();
     if (Status error = terms_.get_rollback_detector().check_current(); !error.ok()) return error;
-    if (const OlderCopyTable& copies = terms_.get_rollback_detector().get_older_copies(); copies.has_slot_majority())
+    if (const OlderCopyTable& copies = terms_.get_rollback_detector().get_older_copies(); copies.is_cluster_restored())
       return absl::DataLossError(copies.describe_copies().value_or(""));
     describe_leader(status);
     return status;

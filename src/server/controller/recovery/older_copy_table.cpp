@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "control/placement/group_quorum.h"
+#include "control/placement/salvage.h"
 #include "server/controller/membership/volume_validation.h"
 #include "server/controller/recovery/volume_history.h"
 
@@ -43,9 +44,9 @@ std::map<NodeId, std::uint64_t> OlderCopyTable::list_restored_processes() const 
   return processes;
 }
 
-bool OlderCopyTable::has_slot_majority() const {
+bool OlderCopyTable::is_cluster_restored() const {
   return entries_.size() >= kGroupMajority &&
-         2 * count_slots(map_, [&](NodeId node) { return is_waiting(node); }) > map_.groups.size() * kGroupSize;
+         count_slots(map_, [&](NodeId node) { return !is_waiting(node); }) < map_.groups.size() * kMinSurvivorCount;
 }
 
 std::optional<std::string> OlderCopyTable::describe_copies() const {

@@ -23,7 +23,8 @@ class OlderCopyTable {
   // The process id of each node that is in a group whose majority has older copies.
   [[nodiscard]] std::map<NodeId, std::uint64_t> list_restored_processes() const;
 
-  [[nodiscard]] bool has_slot_majority() const;
+  // Whether the other nodes hold fewer than `kMinSurvivorCount` slots of the mean group.
+  [[nodiscard]] bool is_cluster_restored() const;
 
   // Names the nodes and the remedy. No value if none waits.
   [[nodiscard]] std::optional<std::string> describe_copies() const;

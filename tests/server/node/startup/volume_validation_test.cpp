@@ -485,6 +485,7 @@ class WitnessTest : public OtherMachineTest {
     restart_with_copies();
     run_for(5s);
     expect_ok(mistakes.recover_state().status());
+    admitted_copy_count_ = 0;  // The new leader has heard only two current members.
   }
 
   void expect_no_loss() {
@@ -637,7 +638,7 @@ TEST_F(WitnessTest, FifthCopyWaitsIfTheWitnessesAreFull) {
   restart_controllers();
   restart_with_copies();
   run_for(30s);
-  EXPECT_EQ(count_serving_nodes(kCopyCount), 4);
+  EXPECT_EQ(count_serving_nodes(kCopyCount), 0);
   EXPECT_EQ(try_reads(), 0);
 }
 
