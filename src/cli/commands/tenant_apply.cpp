@@ -111,7 +111,8 @@ Task<Status> apply_tenant_file(AdminClient& admin, bool json, std::string file, 
     const bool has_classes = !tenant.policy.classes.empty() || (exists && !previous->second.policy.classes.empty());
     batch.push_back(TenantChange::for_policy(has_classes ? TenantAction::kDefine : TenantAction::kAddOrSet, tenant.name,
                                              tenant.policy, tenant.terms));
-    if (exists && previous->second.policy == tenant.policy && previous->second.terms == tenant.terms) continue;
+    if (exists && previous->second.policy.is_equivalent(tenant.policy) && previous->second.terms == tenant.terms)
+      continue;
     reservation_increase += tenant.policy.reservation - (exists ? previous->second.policy.reservation : 0);
     changed_indexes.push_back(batch.size() - 1);
   }
