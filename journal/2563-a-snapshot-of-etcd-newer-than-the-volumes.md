@@ -22,7 +22,10 @@ because it counted as current every node that was up in the restored map.
 
 A first criterion was "the group cannot get five sources". It would have let one old copy pass for a survivor beside six emptied members, so only waiting copies count.
 
+Snapshots that were taken one stopped node at a time (tools-5) get the same treatment: after the recovery on an empty etcd the status names the older copies, and a second `recover` accepts them.
+The first does not, because nobody has told the operator yet that it would give up writes.
+
 ## Tests
 `NewerEtcdTest.*`. Two of them guard the refusals: the current volumes serve again without a recovery, and no recovery accepts four copies. `test_a_cluster_starts_from_staggered_snapshots` runs real processes.
 
-Three tests of `WitnessTest` expected that four of seven copies are admitted beside two current volumes. They now expect that none is.
+Five tests of the witnesses expected that four of seven copies are admitted beside two current volumes. They now expect that none is.

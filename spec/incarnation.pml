@@ -13,6 +13,7 @@
 // planted-bug: -DPREPARE_AFTER_A_CHANGE
 // planted-bug: -DACKNOWLEDGE_AT_A_MAJORITY
 // planted-bug: -DPREPARE_LATE_WITHOUT_A_MAJORITY
+// planted-bug: -DPREPARE_LATE_WITHOUT_A_SURVIVOR
 // planted-bug: -DPREPARE_ANY_LATE_NODE
 
 #define MEMBERS 3
@@ -96,10 +97,16 @@ inline survey_nodes() {
     }
 
 // The leader prepares a node that has missed a recovery of its own history, once a majority has confirmed the state.
-#ifdef PREPARE_LATE_WITHOUT_A_MAJORITY
+// Such nodes may be a part of that majority, beside the survivors that a recovery with --lost needs.
+#define IS_WAITING(node) \
+  (INCARNATION(saved[node]) < INCARNATION(state) && IS_SUBSET(saved[node], state) && IS_SUBSET(prepared[node], state))
+#define AGREES(node) (ACCEPTS(node) || IS_WAITING(node))
+#if defined(PREPARE_LATE_WITHOUT_A_MAJORITY)
 #define IS_CONFIRMED true
+#elif defined(PREPARE_LATE_WITHOUT_A_SURVIVOR)
+#define IS_CONFIRMED (AGREES(0) + AGREES(1) + AGREES(2) >= 2)
 #else
-#define IS_CONFIRMED (ACCEPTS(0) + ACCEPTS(1) + ACCEPTS(2) >= 2)
+#define IS_CONFIRMED (ACCEPTS(0) + ACCEPTS(1) + ACCEPTS(2) >= 1 && AGREES(0) + AGREES(1) + AGREES(2) >= 2)
 #endif
 #ifdef PREPARE_ANY_LATE_NODE
 #define IS_ANCESTOR(node) true

@@ -63,11 +63,9 @@ foreach(part quotas quota-races parts garbage partitions interruptions)
   set_tests_properties(FaultCampaign.${part} PROPERTIES LABELS campaign)
 endforeach()
 
-# A group has two survivors after `recover --lost`, so no majority of it confirms the recovery. The nodes that have
-# missed it, and that hold the group's records, are still refused 120 s after the partition has healed.
-add_test(NAME KnownIssueMissedRecovery.partitions_seed_466 COMMAND fault_campaign --first-seed 466 --part partitions)
-set_tests_properties(KnownIssueMissedRecovery.partitions_seed_466
-                     PROPERTIES LABELS campaign PASS_REGULAR_EXPRESSION "node-3 is down in the map")
+# A group has two survivors after `recover --lost`, and the nodes that were given up return.
+add_test(NAME FaultCampaign.partitions_seed_466 COMMAND fault_campaign --first-seed 466 --part partitions)
+set_tests_properties(FaultCampaign.partitions_seed_466 PROPERTIES LABELS campaign)
 
 # A tenant deletes objects in groups that the gateways reach, but that a partition has frozen in the usage ledger.
 foreach(seed 900360 900452)

@@ -173,7 +173,7 @@ std::optional<Proposal> TermRunner::take_proposal() {
 Task<bool> TermRunner::verify_suspicions() {
   const std::vector<RollbackDetector::Claim> claims = rollback_detector_.take_suspicions();
   if (!co_await log_.renew_leadership()) co_return false;
-  std::optional<std::string> evidence = rollback_detector_.find_evidence(claims);
+  std::optional<std::string> evidence = rollback_detector_.judge_claims(claims);
   if (!evidence || is_rolled_back()) co_return true;
   if (!co_await append_change({.history = HistoryChange{.rollback_evidence = std::move(evidence)}})) co_return false;
   runtime_.get_logger().error("{}", get_message(state_.check_no_rollback()));

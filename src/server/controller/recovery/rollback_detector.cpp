@@ -94,7 +94,13 @@ Status RollbackDetector::check_node(const control::Heartbeat& heartbeat) {
   if (std::erase_if(refused_volumes_, has_ended) > 0) count_refused_slots();
   if (!is_contained) {
     confirming_nodes_.erase(id);
-    if (has_other_history(heartbeat)) return refuse_volume(heartbeat);
+    if (has_other_history(heartbeat)) {
+      if (const auto refused = refused_volumes_.find(id); refused != refused_volumes_.end()) {
+        refused->second = describe_refusal(heartbeat);
+        return absl::FailedPreconditionError(refused->second.reason);
+      }
+      claim.refusal.emplace(id, describe_refusal(heartbeat));
+    }
     add_suspicion(std::move(claim));
     return absl::UnavailableError("the node has seen a version that this controller lacks");
   }
@@ -119,7 +125,7 @@ bool RollbackDetector::has_other_history(const control::Heartbeat& heartbeat) co
          (!store.map_lineage.terms.empty() && has_gone_on_without(map, history, heartbeat.identity.id, store));
 }
 
-Status RollbackDetector::refuse_volume(const control::Heartbeat& heartbeat) {
+RollbackDetector::RefusedVolume RollbackDetector::describe_refusal(const control::Heartbeat& heartbeat) const {
   const NodeId id = heartbeat.identity.id;
   const FeedCursor& cursor = heartbeat.map_cursor;
   const FeedHistory& history = state_.get_map_feed().get_history();
@@ -144,9 +150,7 @@ Status RollbackDetector::refuse_volume(const control::Heartbeat& heartbeat) {
   }
   const bool is_replaced = has_other_store(state_.get_map(), id, store) ||
                            (id < state_.get_map().nodes.size() && state_.get_map().nodes[id].is_declared_lost);
-  const RefusedVolume volume{cursor, store.tenant_cursor, is_ancestor, is_replaced, reason, runtime_.now()};
-  if (refused_volumes_.insert_or_assign(id, volume).second) count_refused_slots();
-  return absl::FailedPreconditionError(reason);
+  return {cursor, store.tenant_cursor, is_ancestor, is_replaced, std::move(reason), runtime_.now()};
 }
 
 // A volume that an operator has declared lost casts no doubt on the state.
@@ -186,7 +190,21 @@ std::optional<std::string> RollbackDetector::find_recovery_reason() const {
 bool RollbackDetector::is_late_member(NodeId node) const {
   const auto entry = refused_volumes_.find(node);
   return entry != refused_volumes_.end() && entry->second.is_ancestor && state_.check_no_rollback().ok() &&
-         check_confirmed().ok();
+         (check_confirmed().ok() || (entry->second.is_replaced && is_confirmed_with_lost_nodes()));
+}
+
+// A group with too few survivors of `recover --lost` has no majority without the nodes that were given up. They cannot
+// confirm the state alone, since the original's nodes are ancestors of a recovered copy too.
+bool RollbackDetector::is_confirmed_with_lost_nodes() const {
+  const ClusterMap& map = state_.get_map();
+  const auto is_confirming = [&](NodeId node) { return confirming_nodes_.contains(node); };
+  const auto agrees = [&](NodeId node) {
+    const auto entry = refused_volumes_.find(node);
+    return is_confirming(node) ||
+           (entry != refused_volumes_.end() && entry->second.is_ancestor && map.nodes[node].is_declared_lost);
+  };
+  return count_groups_with_quorum(map, kMinSurvivorCount, is_confirming) > 0 &&
+         count_groups_with_quorum(map, kGroupMajority, agrees) == map.groups.size();
 }
 
 Status RollbackDetector::check_adoptable(NodeId node) const {
@@ -267,11 +285,16 @@ void RollbackDetector::add_suspicion(Claim claim) {
   signal_.notify();
 }
 
-std::optional<std::string> RollbackDetector::find_evidence(const std::vector<Claim>& claims) const {
+std::optional<std::string> RollbackDetector::judge_claims(const std::vector<Claim>& claims) {
+  std::optional<std::string> first_evidence;
+  const std::size_t refused_count = refused_volumes_.size();
   for (const Claim& claim : claims) {
-    if (const auto evidence = find_evidence(claim)) return claim.process_name + " " + *evidence;
+    const std::optional<std::string> evidence = find_evidence(claim);
+    if (evidence && claim.refusal) refused_volumes_.insert(*claim.refusal);
+    if (evidence && !claim.refusal && !first_evidence) first_evidence = claim.process_name + " " + *evidence;
   }
-  return std::nullopt;
+  if (refused_volumes_.size() != refused_count) count_refused_slots();
+  return first_evidence;
 }
 
 std::optional<std::string> RollbackDetector::find_evidence(const Claim& claim) const {

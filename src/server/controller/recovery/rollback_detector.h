@@ -16,11 +16,20 @@
 
 namespace tierq {
 
-// Compares what other processes have seen with the leader's state. It refuses a process of another incarnation, and a
-// volume that the cluster has gone on without. Any other version that the state lacks is a suspicion, and evidence of a
-// rollback if the state still lacks it once the leader has proved that it leads.
+// Compares what other processes have seen with the leader's state. A version that the state lacks is only a suspicion
+// until the leader has proved that it leads. It then refuses a process of another incarnation, and a volume that the
+// cluster has gone on without. Any other such version is evidence of a rollback.
 class RollbackDetector {
  public:
+  struct RefusedVolume {
+    FeedCursor map_cursor;
+    FeedCursor tenant_cursor;
+    bool is_ancestor = false;  // It has only missed a recovery of its own history.
+    bool is_replaced = false;  // The state expects other storage for the node, or none.
+    std::string reason;
+    TimePoint heartbeat_time;
+  };
+
   // What one process has seen.
   struct Claim {
     std::string process_name;
@@ -29,21 +38,15 @@ class RollbackDetector {
     TenantId max_tenant_id = 0;
     PreparedIncarnation prepared;
     std::uint64_t reserved_epoch = 0;  // What a node of version 0.6.0 has in place of `prepared`.
+
+    // Set if the cluster has gone on without the node's volume. The claim is then no evidence of a rollback.
+    std::optional<std::pair<NodeId, RefusedVolume>> refusal;
   };
 
   struct Reader {
     control::FeedKind kind = control::FeedKind::kMap;
     bool is_gateway = false;
     std::optional<std::uint64_t> expected_incarnation_id;
-  };
-
-  struct RefusedVolume {
-    FeedCursor map_cursor;
-    FeedCursor tenant_cursor;
-    bool is_ancestor = false;  // It has only missed a recovery of its own history.
-    bool is_replaced = false;  // The state expects other storage for the node, or none.
-    std::string reason;
-    TimePoint heartbeat_time;
   };
 
   // `signal` is notified of each suspicion.
@@ -67,7 +70,8 @@ class RollbackDetector {
   [[nodiscard]] Status check_confirmed() const;
 
   // Whether the volume of `node` is refused only because it has missed a recovery of its own history, whose state a
-  // majority of every group has confirmed. The leader may then prepare it.
+  // majority of every group has confirmed. Such nodes count for it if they were given up. The leader may then prepare
+  // it.
   [[nodiscard]] bool is_late_member(NodeId node) const;
 
   // Fails unless `node` has a refused volume of this or an earlier incarnation, whose records its groups do not need.
@@ -87,8 +91,9 @@ class RollbackDetector {
   [[nodiscard]] bool has_suspicion() const { return !suspicions_.empty(); }
   std::vector<Claim> take_suspicions() { return std::exchange(suspicions_, {}); }
 
-  // Describes the first of `claims` that the state lacks.
-  [[nodiscard]] std::optional<std::string> find_evidence(const std::vector<Claim>& claims) const;
+  // Call once the leader has proved that it still led after `claims` arrived. Of those that the state lacks, refuses
+  // the ones with a `refusal`, and describes the first other one.
+  std::optional<std::string> judge_claims(const std::vector<Claim>& claims);
 
   // The addresses of the nodes that have sent a heartbeat in this term, registered or not.
   [[nodiscard]] const std::map<NodeId, std::string>& get_node_addresses() const { return node_addresses_; }
@@ -99,7 +104,8 @@ class RollbackDetector {
   [[nodiscard]] std::optional<std::string> find_evidence(const Claim& claim) const;
   void add_suspicion(Claim claim);
   [[nodiscard]] bool has_other_history(const control::Heartbeat& heartbeat) const;
-  Status refuse_volume(const control::Heartbeat& heartbeat);
+  [[nodiscard]] RefusedVolume describe_refusal(const control::Heartbeat& heartbeat) const;
+  [[nodiscard]] bool is_confirmed_with_lost_nodes() const;
   void count_refused_slots();
   [[nodiscard]] bool is_dissenting(NodeId node) const;
   [[nodiscard]] std::string describe_refused_volumes() const;

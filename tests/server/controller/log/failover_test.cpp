@@ -130,6 +130,20 @@ TEST_F(FailoverTest, PausedLeaderChangesNothingWhenItWakes) {
   EXPECT_EQ(get_status().tenant_count, 0);
 }
 
+TEST_F(FailoverTest, ADeposedLeaderDoesNotTakeItsSuccessorsMapForAnotherHistory) {
+  start_cluster(12);
+  ControllerHost& deposed = controllers_[wait_for_leader()];
+  deposed.process->pause();
+  ASSERT_TRUE(simulator_.run_task(admin_.set_rebalance_paused(true)).ok());
+  simulator_.run_for(3s);
+  deposed.reaches_store = false;
+  deposed.process->resume();
+  for (std::size_t index = 0; index < kControllerCount; ++index) {
+    if (&controllers_[index] != &deposed) kill_controller(index);
+  }
+  EXPECT_FALSE(wait_until([&] { return absl::IsDataLoss(deposed.controller->get_status().status()); }, 3s));
+}
+
 TEST_F(FailoverTest, PauseOfAllControllersOrOfEverythingMarksNobodyDown) {
   start_cluster(18);
   const Epoch epoch = get_map().epoch;

@@ -596,6 +596,19 @@ TEST_F(RollbackTest, GroupsCanBeAbandonedWhileTheNodesThatARecoveryGaveUpHoldMos
   expect_ok(run_task(get_objects().list_objects(make_context(), {"", "z"}, kKeyCount)).status());
 }
 
+TEST_F(RollbackTest, NodesThatARecoveryGaveUpReturnToGroupsWithTooFewSurvivors) {
+  for (NodeId node = 0; node < 2; ++node) expect_ok(cluster_->add_node().status());
+  expect_whole();
+  const std::vector<NodeId> lost_nodes = {0, 1, 2, 3, 4, 5, 6, 7};
+  for (const NodeId node : lost_nodes) kill_node(node);
+  expect_ok(mistakes_->recover_state({}, false, {.lost_nodes = lost_nodes}).status());
+  run_for(30s);
+  ASSERT_FALSE(run_task(cluster_->get_admin().list_lost_groups()).value().empty());
+  for (const NodeId node : lost_nodes) restart_node(node);
+  expect_ok(cluster_->wait_until_serving());
+  read_all_keys();
+}
+
 TEST_F(RollbackTest, RecoveryWithLostNodesSalvagesAMinority) {
   const std::string secret_key = rotate_keys().value().front().secret_key;
   const auto recover_without = [&](std::vector<NodeId> nodes) {

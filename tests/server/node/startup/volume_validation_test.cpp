@@ -505,6 +505,7 @@ class WitnessTest : public OtherMachineTest {
 };
 
 TEST_F(WitnessTest, FifthCopyWaitsAfterWritesWithoutALeader) {
+  admitted_copy_count_ = 0;  // The new leader has heard only two current members.
   pause_controllers();
   copy_volumes();
   write_all_keys();
@@ -726,6 +727,7 @@ class RareSweepWitnessTest : public WitnessTest {
 };
 
 TEST_F(RareSweepWitnessTest, FifthCopyWaitsIfTheWitnessesHaveMissedTheWrites) {
+  admitted_copy_count_ = 0;  // The new leader has heard only two current members.
   pause_controllers();
   copy_volumes();
   restrict_gateway_to({0, 1, 2, 3, 4, 5, 6});
