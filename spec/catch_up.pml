@@ -15,7 +15,7 @@
 // planted-bug: -DMAX_REPLACED=3
 // planted-bug: -DMIN_SURVIVORS=2
 // planted-bug: -DSHORT_MERGE -DRESTARTED_AMONG_FOUR
-// planted-bug: -DSHORT_MERGE -DREAD_HOLDERS=6
+// planted-bug: -DSHORT_MERGE -DREAD_HOLDERS=5
 
 #define MEMBERS 9
 #define READ_QUORUM 5

@@ -14,6 +14,7 @@ namespace tierq {
 struct RecoveryInput {
   std::vector<StateSnapshot> snapshots;  // The controllers' own state, and then a backup if there is one.
   std::map<NodeId, std::string> node_addresses;
+  std::map<NodeId, std::uint64_t> restored_processes;  // Their volumes become current, although they are older copies.
   bool allow_missing_nodes = false;
   bool replace_keys = false;
   RecoveryScope scope;
@@ -26,6 +27,7 @@ struct RecoveredState {
   std::vector<std::string> unknown_tenants;
   std::vector<std::string> rekeyed_tenants;
   std::vector<std::string> kept_tenants;
+  bool has_restored_groups = false;
 };
 
 // Asks the nodes for their copies of the map and the tenant table, selects the newest of one history among those and
