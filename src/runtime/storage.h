@@ -54,6 +54,9 @@ struct ScanRange {
 
 using PrefetchCallback = absl::AnyInvocable<void()>;
 
+using RangeEntries = std::vector<std::pair<Bytes, Bytes>>;  // Keys and their values.
+using RangeCallback = absl::AnyInvocable<void(Result<RangeEntries>)>;
+
 // A node's index, an ordered key-value store, and the volumes of its disks. Reads see a batch only once it is durable,
 // which may be before its callback runs.
 class Storage {
@@ -88,6 +91,25 @@ class Storage {
   // Calls `on_cached` once a `scan` of `range` is unlikely to wait for a device: before this returns if that holds
   // already, and otherwise from the event loop. It reports no error, because the `scan` will.
   virtual void prefetch(const ScanRange& /*range*/, PrefetchCallback on_cached) { on_cached(); }
+
+  // Runs `function`, in which a `get` or `scan` fails with kUnavailable instead of waiting for a device, and so does a
+  // `scan` that meets many erased keys.
+  virtual void run_nonblocking(absl::FunctionRef<void()> function) { function(); }
+
+  // Like `scan`, but the caller's thread never waits for a device or steps over many erased keys. `on_read` runs as for
+  // `read`, with the state at some time since this call.
+  virtual void read_range(const ScanRange& range, RangeCallback on_read) { on_read(collect_entries(range)); }
+
+  // Blocks like `scan`.
+  Result<RangeEntries> collect_entries(const ScanRange& range) {
+    RangeEntries entries;
+    Status status = scan(range.begin, range.end, [&](std::string_view key, std::string_view value) {
+      entries.emplace_back(key, value);
+      return entries.size() < range.max_count;
+    });
+    if (!status.ok()) return status;
+    return entries;
+  }
 
   // Batches become durable in the order of these calls, and their callbacks run in that order from the event loop.
   // After one write fails, every later write fails.

@@ -34,6 +34,22 @@ class SimStorageTest : public testing::Test {
   std::vector<Code> codes;
 };
 
+TEST_F(SimStorageTest, AbortsIfOnePassScansMoreThanItsBudget) {
+  for (const char* key : {"a", "b", "c"}) put_value(key, "value");
+  simulator.run_for(2ms);
+  storage->set_scan_budget(process, 3);
+  const auto run_scans = [&](int scan_count) {
+    Timer timer(process.get_timers(), [&] {
+      for (int count = 0; count < scan_count; ++count) EXPECT_EQ(scan_keys(), "abc");
+    });
+    timer.start_at(process.now() + 1ms);
+    simulator.run_for(2ms);
+  };
+  run_scans(1);
+  run_scans(1);
+  EXPECT_DEATH(run_scans(2), "exceeded their budget");
+}
+
 TEST_F(SimStorageTest, WritesBecomeVisibleWithTheirGroupCommit) {
   for (const char* key : {"a", "b", "c"}) put_value(key, "value");
   EXPECT_EQ(*storage->get("a"), std::nullopt);

@@ -132,6 +132,7 @@ class SimTestbed final : public Testbed {
 };
 
 SimClusterConfig make_cluster_config(const scenario::Scenario& scenario, SimClusterConfig config) {
+  config.scan_budget.reset();  // A user's scenario must not abort.
   config.simulator.seed = scenario.seed;
   config.node_count = scenario.node_count;
   config.gateway_count = scenario.gateway_count;

@@ -246,6 +246,7 @@ Status SimCluster::start_role(NodeHost& host) {
     if (controller.role) host.start_epoch = std::max(host.start_epoch, controller.role->get_map().epoch);
   }
   host.storage = std::make_unique<SimStorage>(*host.process, host.disk);
+  if (config_.scan_budget) host.storage->set_scan_budget(*host.process, *config_.scan_budget);
   return install_role(host, Node::start(config, *host.process, *host.storage, policy_));
 }
 

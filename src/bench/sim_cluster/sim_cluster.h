@@ -37,6 +37,9 @@ struct SimClusterConfig {
   ControllerConfig controller;
   MemoryConsensusConfig consensus;
   SimDiskConfig storage;
+
+  // See `SimStorage::set_scan_budget`. The default would take a real node about 25 ms.
+  std::optional<std::size_t> scan_budget = 16'384;
 };
 
 // What a node finds on its disk when it restarts.

@@ -33,7 +33,8 @@ inline Status serve_until_stopped(RealRuntime& runtime, std::vector<monitoring::
       monitoring::MonitoringServer::start(config.http, runtime, std::move(routes), {admin_token, config.token});
   if (!server.ok()) return server.status();
   runtime.get_logger().info("tierq {} is listening on {}", TIERQ_VERSION, addresses);
-  runtime.run();
+  StallDetector stall_detector(runtime.get_logger());
+  runtime.run(&stall_detector);
   runtime.get_logger().info("stopping");
   return absl::OkStatus();
 }

@@ -98,7 +98,7 @@ Duration EventLoop::sleep_for_batch(Duration batch_interval) {
   return wakeup_delay;
 }
 
-void EventLoop::run_pass() {
+Duration EventLoop::run_pass() {
   const Duration batch_interval = batching_suspension_count_ > 0 ? Duration::zero() : batch_interval_.get_interval();
   meter_.set_batch_interval(batch_interval);
   const bool starts_round = round_count_ == 0;
@@ -147,6 +147,7 @@ void EventLoop::run_pass() {
     round_duration_ = end_time - round_start_;
     batch_interval_.record_pass(round_duration_);
   }
+  return end_time - start_time;
 }
 
 void EventLoop::run_timers() {

@@ -76,8 +76,8 @@ class EventLoop {
   EventLoop& operator=(const EventLoop&) = delete;
   ~EventLoop();
 
-  // Blocks until there is an event, unless work is pending.
-  void run_pass();
+  // Blocks until there is an event, unless work is pending. Returns the duration of the work.
+  Duration run_pass();
 
   // Under load, starts rounds at least `minimum` apart, and further as `BatchInterval` says. Off by default.
   void set_batch_interval(Duration minimum) { batch_interval_.set_minimum(minimum); }

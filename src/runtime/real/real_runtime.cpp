@@ -91,9 +91,12 @@ std::unique_ptr<Connection> RealRuntime::wrap_for_faults(std::unique_ptr<Connect
   return test_signals_ ? make_delayed_connection(std::move(connection), *this, link_fault_) : std::move(connection);
 }
 
-void RealRuntime::run() {
+void RealRuntime::run(StallDetector* stall_detector) {
   catch_termination_signals();
-  while (!stop_requested_) loop_.run_pass();
+  while (!stop_requested_) {
+    const Duration duration = loop_.run_pass();
+    if (stall_detector != nullptr) stall_detector->record_pass(duration);
+  }
   stop_requested_ = false;
 }
 

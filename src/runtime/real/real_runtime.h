@@ -6,6 +6,7 @@
 
 #include "base/task.h"
 #include "runtime/loop/event_loop.h"
+#include "runtime/loop/stall_detector.h"
 #include "runtime/real/boot_clock.h"
 #include "runtime/runtime.h"
 #include "runtime/tcp/tcp_network.h"
@@ -52,7 +53,7 @@ class RealRuntime final : public Runtime {
   EventLoop& get_event_loop() { return loop_; }
 
   // Runs the event loop until `stop` is called, or SIGTERM or SIGINT arrives.
-  void run();
+  void run(StallDetector* stall_detector = nullptr);
   void stop() { stop_requested_ = true; }
   [[nodiscard]] bool is_stop_requested() const { return stop_requested_; }
 

@@ -83,6 +83,7 @@ class alignas(kCacheLineSize) SimProcess final : public Runtime {
 
   [[nodiscard]] Isolation get_isolation() const { return get_host().isolation; }
   [[nodiscard]] const std::string& get_name() const { return name_; }
+  [[nodiscard]] bool is_in_pass() const { return in_pass_; }
   [[nodiscard]] bool is_paused() const { return state_ == State::kPaused; }
   [[nodiscard]] bool is_crashed() const { return state_ == State::kKilled || state_ == State::kPoweredOff; }
 

@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
+#include "base/check.h"
 #include "runtime/signal.h"
+#include "runtime/sim/sim_process.h"
 
 namespace tierq {
 
@@ -41,6 +43,10 @@ SimDisk::Entries SimDisk::get_entries() const {
   return entries;
 }
 
+void SimDisk::evict_cache() {
+  table_.visit_unordered([&](std::string_view key, std::string_view /*value*/) { uncached_keys_.emplace(key); });
+}
+
 SimStorage::SimStorage(Runtime& runtime, SimDisk& disk)
     : runtime_(runtime),
       disk_(disk),
@@ -54,13 +60,37 @@ SimStorage::~SimStorage() {
 Result<std::optional<Bytes>> SimStorage::get(std::string_view key) {
   ++disk_.read_count_;
   if (!disk_.read_error_.ok() && key.starts_with(disk_.read_error_prefix_)) return disk_.read_error_;
+  if (Status status = load_key(key); !status.ok()) return status;
   return std::optional<Bytes>(disk_.table_.find_value(key));
 }
 
-bool SimStorage::is_cached(std::string_view /*key*/) {
+bool SimStorage::draw_cache_hit() {
   const double miss_probability = disk_.get_config().read_miss_probability;
   return miss_probability == 0 || !random_.draw_bool(miss_probability);
 }
+
+Status SimStorage::load_key(std::string_view key) {
+  if (disk_.uncached_keys_.empty() || !disk_.uncached_keys_.contains(key)) return absl::OkStatus();
+  if (is_nonblocking_) return absl::UnavailableError("the key is not cached");
+  disk_.uncached_keys_.erase(Bytes(key));
+  ++disk_.blocking_read_count_;
+  return absl::OkStatus();
+}
+
+// Returns whether `range` was cached.
+bool SimStorage::load_range(const ScanRange& range) {
+  const std::size_t uncached_count = disk_.uncached_keys_.size();
+  std::size_t count = 0;
+  if (uncached_count > 0) {
+    disk_.table_.scan_range(range.begin, range.end, [&](std::string_view key, std::string_view /*value*/) {
+      disk_.uncached_keys_.erase(Bytes(key));
+      return ++count < range.max_count;
+    });
+  }
+  return draw_cache_hit() && disk_.uncached_keys_.size() == uncached_count;
+}
+
+bool SimStorage::is_cached(std::string_view key) { return draw_cache_hit() && !disk_.uncached_keys_.contains(key); }
 
 // The value is the one at the time of the call, so a slow read can return what a write has replaced meanwhile.
 void SimStorage::read(std::string_view key, bool /*allows_file_range*/, ReadCallback on_read) {
@@ -68,30 +98,53 @@ void SimStorage::read(std::string_view key, bool /*allows_file_range*/, ReadCall
     on_read(to_stored_value(get(key)));
     return;
   }
-  reads_.spawn(finish_read(to_stored_value(get(key)), std::move(on_read)));
+  disk_.uncached_keys_.erase(Bytes(key));
+  reads_.spawn(finish_read(
+      [value = to_stored_value(get(key)), on_read = std::move(on_read)]() mutable { on_read(std::move(value)); }));
 }
 
 void SimStorage::prefetch(const ScanRange& range, PrefetchCallback on_cached) {
-  if (is_cached(range.begin)) {
-    on_cached();
-    return;
-  }
-  reads_.spawn(
-      finish_read(std::nullopt, [on_cached = std::move(on_cached)](const auto& /*value*/) mutable { on_cached(); }));
+  load_range(range) ? on_cached() : reads_.spawn(finish_read(std::move(on_cached)));
 }
 
-Task<> SimStorage::finish_read(Result<std::optional<StoredValue>> value, ReadCallback on_read) {
+void SimStorage::run_nonblocking(absl::FunctionRef<void()> function) {
+  const bool was_nonblocking = std::exchange(is_nonblocking_, true);
+  function();
+  is_nonblocking_ = was_nonblocking;
+}
+
+// As in `read`, the entries are those at the time of the call.
+void SimStorage::read_range(const ScanRange& range, RangeCallback on_read) {
+  const bool was_cached = load_range(range);
+  auto finish = [entries = collect_entries(range), on_read = std::move(on_read)]() mutable {
+    on_read(std::move(entries));
+  };
+  was_cached ? finish() : reads_.spawn(finish_read(std::move(finish)));
+}
+
+Task<> SimStorage::finish_read(absl::AnyInvocable<void()> on_read) {
   co_await sleep_for(runtime_, disk_.get_config().read_miss_latency);
-  on_read(std::move(value));
+  on_read();
+}
+
+void SimStorage::charge_scanned_key() {
+  ++disk_.read_count_;
+  if (budgeted_process_ == nullptr || !budgeted_process_->is_in_pass()) return;
+  const std::uint64_t pass_number = runtime_.get_loop_meter().get_pass_count();
+  if (std::exchange(pass_number_, pass_number) != pass_number) pass_key_count_ = 0;
+  check_invariant(++pass_key_count_ <= scan_budget_, "the scans of one pass have exceeded their budget of keys");
 }
 
 Status SimStorage::scan(std::string_view begin, std::string_view end, ScanVisitor visitor) {
   if (!disk_.scan_error_.ok() && begin.starts_with(disk_.scan_error_prefix_)) return disk_.scan_error_;
+  if (is_nonblocking_ && !draw_cache_hit()) return absl::UnavailableError("the range is not cached");
+  Status status;
   disk_.table_.scan_range(begin, end, [&](std::string_view key, std::string_view value) {
-    ++disk_.read_count_;
-    return visitor(key, value);
+    charge_scanned_key();
+    status = load_key(key);
+    return status.ok() && visitor(key, value);
   });
-  return absl::OkStatus();
+  return status;
 }
 
 void SimStorage::write(WriteBatch batch, WriteCallback on_durable) {

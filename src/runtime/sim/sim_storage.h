@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include <deque>
+#include <set>
 
 #include "base/task.h"
 #include "runtime/runtime.h"
@@ -66,6 +67,11 @@ class SimDisk {
   // The gets, and the entries that scans have visited.
   [[nodiscard]] std::uint64_t get_read_count() const { return read_count_; }
 
+  // Makes each key that the index has now uncached until it is read. The count is of the gets and scans that reached
+  // such a key outside `Storage::run_nonblocking`, and so would have made a real event loop wait for the device.
+  void evict_cache();
+  [[nodiscard]] std::uint64_t get_blocking_read_count() const { return blocking_read_count_; }
+
   // Without the directories that have a capacity of their own.
   [[nodiscard]] std::uint64_t get_used_bytes() const;
   [[nodiscard]] std::uint64_t get_free_bytes() const {
@@ -84,12 +90,16 @@ class SimDisk {
   KeyValueTable table_;
   std::map<std::uint8_t, SimDirectory> directories_;
   std::uint64_t read_count_ = 0;
+  std::set<Bytes, std::less<>> uncached_keys_;
+  std::uint64_t blocking_read_count_ = 0;
   bool failing_ = false;
   Bytes scan_error_prefix_;
   Status scan_error_;
   Bytes read_error_prefix_;
   Status read_error_;
 };
+
+class SimProcess;
 
 // One process's view of a `SimDisk`, with group commit: a sync covers the batches written before it started.
 class SimStorage final : public Storage {
@@ -105,10 +115,19 @@ class SimStorage final : public Storage {
   bool is_cached(std::string_view key) override;
   Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override;
   void prefetch(const ScanRange& range, PrefetchCallback on_cached) override;
+  void run_nonblocking(absl::FunctionRef<void()> function) override;
+  void read_range(const ScanRange& range, RangeCallback on_read) override;
   void write(WriteBatch batch, WriteCallback on_durable) override;
   std::uint64_t get_free_bytes() override { return disk_.get_free_bytes(); }
   Volume& get_volume(std::uint8_t disk_index) override;
   void reopen_volume(std::uint8_t disk_index, std::optional<std::string> path) override;
+
+  // Aborts if the scans of one pass of `process` visit more than `max_count` keys. Work takes no virtual time, so no
+  // other check notices a pass that would stall a real node.
+  void set_scan_budget(const SimProcess& process, std::size_t max_count) {
+    budgeted_process_ = &process;
+    scan_budget_ = max_count;
+  }
 
  private:
   struct PendingWrite {
@@ -116,7 +135,11 @@ class SimStorage final : public Storage {
     WriteCallback on_durable;
   };
 
-  Task<> finish_read(Result<std::optional<StoredValue>> value, ReadCallback on_read);
+  bool draw_cache_hit();
+  Status load_key(std::string_view key);
+  bool load_range(const ScanRange& range);
+  void charge_scanned_key();
+  Task<> finish_read(absl::AnyInvocable<void()> on_read);
   void start_sync();
   void finish_write();
   void apply_first_batch();
@@ -129,6 +152,11 @@ class SimStorage final : public Storage {
   std::size_t syncing_count_ = 0;  // The prefix of `pending_writes_` that the running sync covers.
   Timer sync_timer_;
   std::map<std::uint8_t, SimVolume> volumes_;
+  bool is_nonblocking_ = false;
+  const SimProcess* budgeted_process_ = nullptr;
+  std::size_t scan_budget_ = 0;
+  std::uint64_t pass_number_ = 0;
+  std::size_t pass_key_count_ = 0;
   TaskScope reads_;
 };
 

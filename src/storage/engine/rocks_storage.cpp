@@ -51,6 +51,11 @@ constexpr std::size_t kMaxReleasesPerGroup = 64;
 constexpr std::size_t kMaxReaderThreadCount = 16;
 constexpr Duration kReaderIdleTimeout = 500ms;
 
+// The erased keys that a scan in `run_nonblocking` may step over. A deletion marker costs about 0.1 us, and a key under
+// a range tombstone 1.4 us.
+constexpr std::size_t kMaxSkippedMarkerCount = 1024;
+constexpr std::size_t kMaxCoveredKeyCount = 256;
+
 // A node has at most this many disks.
 constexpr std::size_t kMaxVolumeCount = 255;
 
@@ -261,6 +266,9 @@ class RocksStorage final : public Storage, private EventSource {
     // Before RocksDB 8.7, an iterator that applies range tombstones can drop a read error and omit the rest of a level.
     // A get has no such fault, so it decides whether a tombstone covers a key.
     options.ignore_range_deletions = true;
+    const bool is_bounded = NonblockingReadScope::is_active();
+    if (is_bounded) options.max_skippable_internal_keys = kMaxSkippedMarkerCount;
+    std::size_t covered_count = 0;
     const bool may_have_range_tombstones = std::ranges::none_of(point_erased_spaces_, [&](char space) {
       const std::array next_space{static_cast<char>(space + 1)};
       return begin.starts_with(space) && (end.starts_with(space) || std::ranges::equal(end, next_space));
@@ -274,6 +282,8 @@ class RocksStorage final : public Storage, private EventSource {
         current = read_value(get_options, key);
         if (!current.ok()) return current.status();
         const std::optional<Bytes>& current_value = *current;
+        if (!current_value && is_bounded && ++covered_count > kMaxCoveredKeyCount)
+          return absl::UnavailableError("the range has many erased keys");
         if (!current_value) continue;
         value = *current_value;
       }
@@ -288,6 +298,23 @@ class RocksStorage final : public Storage, private EventSource {
       return;
     }
     readers_.submit_job([this, range] { iterate_range(range, kPrefetchReadSize); }, std::move(on_cached));
+  }
+
+  void run_nonblocking(absl::FunctionRef<void()> function) override {
+    const NonblockingReadScope scope;
+    function();
+  }
+
+  void read_range(const ScanRange& range, RangeCallback on_read) override {
+    Result<RangeEntries> entries;
+    run_nonblocking([&] { entries = collect_entries(range); });
+    if (entries.ok()) {
+      on_read(std::move(entries));
+      return;
+    }
+    const auto result = std::make_shared<Result<RangeEntries>>();
+    readers_.submit_job([this, result, range] { *result = collect_entries(range); },
+                        [result, on_read = std::move(on_read)]() mutable { on_read(std::move(*result)); });
   }
 
   void write(WriteBatch batch, WriteCallback on_durable) override {
@@ -346,6 +373,7 @@ class RocksStorage final : public Storage, private EventSource {
     options.ignore_range_deletions = true;
     options.iterate_upper_bound = &upper_bound;
     options.readahead_size = readahead_size;
+    if (NonblockingReadScope::is_active()) options.max_skippable_internal_keys = kMaxSkippedMarkerCount;
     const std::unique_ptr<rocksdb::Iterator> iterator(database_->NewIterator(options));
     iterator->Seek(range.begin);
     for (std::size_t count = 1; count < range.max_count && iterator->Valid(); ++count) iterator->Next();

@@ -1,5 +1,6 @@
 #include "storage/store/dirty_key_queue.h"
 
+#include "runtime/range_read.h"
 #include "runtime/storage_keys.h"
 
 namespace tierq {
@@ -28,22 +29,22 @@ void DirtyKeyQueue::start_generation() {
   staged_keys_.clear();
 }
 
-Result<std::vector<DirtyKeyQueue::Entry>> DirtyKeyQueue::scan_entries(const std::optional<Entry>& previous,
-                                                                      std::size_t max_count) {
-  const Bytes begin = previous
-                          ? get_successor(make_entry_key(previous->generation, previous->disk_index, previous->key))
-                          : make_storage_key(KeySpace::kDirtyKeyQueue);
+Task<Result<std::vector<DirtyKeyQueue::Entry>>> DirtyKeyQueue::scan_entries(Runtime& runtime,
+                                                                            std::optional<Entry> previous,
+                                                                            std::size_t max_count) {
+  ScanRange range{make_storage_key(KeySpace::kDirtyKeyQueue), make_storage_key(KeySpace::kDirtyKeyQueue, generation_),
+                  max_count};
+  if (previous) range.begin = get_successor(make_entry_key(previous->generation, previous->disk_index, previous->key));
+  const Result<RangeEntries> rows = co_await read_range(runtime, storage_, std::move(range));
+  if (!rows.ok()) co_return rows.status();
   std::vector<Entry> entries;
-  Status status = storage_.scan(begin, make_storage_key(KeySpace::kDirtyKeyQueue, generation_),
-                                [&](std::string_view key, std::string_view /*value*/) {
-                                  key.remove_prefix(sizeof(KeySpace));
-                                  entries.push_back({.generation = consume_key_part<std::uint64_t>(key),
-                                                     .disk_index = consume_key_part<std::uint8_t>(key),
-                                                     .key = Bytes(key)});
-                                  return entries.size() < max_count;
-                                });
-  if (!status.ok()) return status;
-  return entries;
+  for (const auto& [storage_key, value] : *rows) {
+    std::string_view key = std::string_view(storage_key).substr(sizeof(KeySpace));
+    entries.push_back({.generation = consume_key_part<std::uint64_t>(key),
+                       .disk_index = consume_key_part<std::uint8_t>(key),
+                       .key = Bytes(key)});
+  }
+  co_return entries;
 }
 
 }  // namespace tierq

@@ -5,7 +5,9 @@
 #include <optional>
 #include <vector>
 
+#include "base/task.h"
 #include "control/placement/cluster_map.h"
+#include "runtime/runtime.h"
 #include "runtime/storage.h"
 
 namespace tierq {
@@ -38,7 +40,7 @@ class DirtyKeyQueue {
   void start_generation();
 
   // Returns up to `max_count` entries of earlier generations, after `previous` if that is set.
-  Result<std::vector<Entry>> scan_entries(const std::optional<Entry>& previous, std::size_t max_count);
+  Task<Result<std::vector<Entry>>> scan_entries(Runtime& runtime, std::optional<Entry> previous, std::size_t max_count);
 
  private:
   Storage& storage_;

@@ -1,6 +1,9 @@
 #include "storage/store/shard_catalog.h"
 
+#include <limits>
+
 #include "base/codec.h"
+#include "runtime/range_read.h"
 #include "runtime/storage_keys.h"
 #include "storage/store/shard_value.h"
 
@@ -38,6 +41,33 @@ struct LogEntryValue {
   std::uint32_t size = 0;
   ShardId id;
 };
+
+CatalogEntry parse_catalog_row(std::string_view key, std::string_view value) {
+  return ShardCatalog::parse_entry(parse_shard_key(key), value);
+}
+
+ListedEntry parse_log_row(std::string_view key, std::string_view value) {
+  LogEntryValue entry = wire::decode<LogEntryValue>(value).value_or(LogEntryValue{});
+  return {parse_address_key(key, entry.size), std::move(entry.id)};
+}
+
+template <typename Entry>
+using RowParser = Entry (*)(std::string_view key, std::string_view value);
+
+template <typename Entry>
+Result<std::vector<Entry>> parse_rows(const Result<RangeEntries>& rows, RowParser<Entry> parse_row) {
+  if (!rows.ok()) return rows.status();
+  std::vector<Entry> entries;
+  entries.reserve(rows->size());
+  for (const auto& [key, value] : *rows) entries.push_back(parse_row(key, value));
+  return entries;
+}
+
+template <typename Entry>
+Task<Result<std::vector<Entry>>> read_rows(Runtime& runtime, Storage& storage, ScanRange range,
+                                           RowParser<Entry> parse_row) {
+  co_return parse_rows(co_await read_range(runtime, storage, std::move(range)), parse_row);
+}
 
 Status scan_prefix(Storage& storage, const Bytes& prefix, Storage::ScanVisitor visitor) {
   return storage.scan(prefix, get_prefix_end(prefix), visitor);
@@ -116,47 +146,54 @@ Result<Shard> ShardCatalog::read_entry(const CatalogEntry& entry, bool verify_da
   return Shard{shard->checksums, Bytes(shard->data.bytes)};
 }
 
-Result<std::vector<CatalogEntry>> ShardCatalog::scan_catalog(const ShardId* previous, std::size_t max_count) {
+ScanRange ShardCatalog::make_catalog_range(const ShardId* previous, std::size_t max_count) const {
   const Bytes prefix = make_storage_key(KeySpace::kShardCatalog, disk_index_);
-  return scan_range(
-      previous == nullptr ? prefix : get_successor(make_shard_key(KeySpace::kShardCatalog, disk_index_, *previous)),
-      get_prefix_end(prefix), max_count);
+  return {previous == nullptr ? prefix : get_successor(make_catalog_key(*previous)), get_prefix_end(prefix), max_count};
+}
+
+ScanRange ShardCatalog::make_version_range(const Bytes& key, Version version, std::size_t max_count) const {
+  return {make_catalog_key({.key = key}), make_catalog_key({.key = key, .version = version}), max_count};
+}
+
+ScanRange ShardCatalog::make_log_range(LogAddress begin, LogAddress end, std::size_t max_count) const {
+  return {make_address_key(KeySpace::kLogEntry, disk_index_, begin),
+          make_address_key(KeySpace::kLogEntry, disk_index_, end), max_count};
+}
+
+Result<std::vector<CatalogEntry>> ShardCatalog::scan_catalog(const ShardId* previous, std::size_t max_count) {
+  return parse_rows(storage_.collect_entries(make_catalog_range(previous, max_count)), parse_catalog_row);
+}
+
+Task<Result<std::vector<CatalogEntry>>> ShardCatalog::read_catalog(Runtime& runtime, const ShardId* previous,
+                                                                   std::size_t max_count) const {
+  return read_rows(runtime, storage_, make_catalog_range(previous, max_count), parse_catalog_row);
+}
+
+Task<Result<std::vector<CatalogEntry>>> ShardCatalog::read_shards(Runtime& runtime, const Bytes& key) const {
+  const Version end{.epoch = std::numeric_limits<Epoch>::max()};
+  return read_rows(runtime, storage_, make_version_range(key, end, std::numeric_limits<std::size_t>::max()),
+                   parse_catalog_row);
 }
 
 Result<std::vector<CatalogEntry>> ShardCatalog::find_older_shards(const Bytes& key, Version version,
                                                                   std::size_t max_count) {
-  return scan_range(make_shard_key(KeySpace::kShardCatalog, disk_index_, {.key = key}),
-                    make_shard_key(KeySpace::kShardCatalog, disk_index_, {.key = key, .version = version}), max_count);
+  return parse_rows(storage_.collect_entries(make_version_range(key, version, max_count)), parse_catalog_row);
 }
 
 Result<std::vector<CatalogEntry>> ShardCatalog::find_shards_after(const ShardId& previous, Version version,
                                                                   std::size_t max_count) {
-  return scan_range(get_successor(make_catalog_key(previous)),
-                    make_catalog_key({.key = previous.key, .version = version}), max_count);
-}
-
-Result<std::vector<CatalogEntry>> ShardCatalog::scan_range(const Bytes& begin, const Bytes& end,
-                                                           std::size_t max_count) {
-  std::vector<CatalogEntry> entries;
-  Status status = storage_.scan(begin, end, [&](std::string_view key, std::string_view value) {
-    entries.push_back(parse_entry(parse_shard_key(key), value));
-    return entries.size() < max_count;
-  });
-  if (!status.ok()) return status;
-  return entries;
+  ScanRange range = make_version_range(previous.key, version, max_count);
+  range.begin = get_successor(make_catalog_key(previous));
+  return parse_rows(storage_.collect_entries(range), parse_catalog_row);
 }
 
 Result<std::vector<ListedEntry>> ShardCatalog::scan_log(LogAddress begin, LogAddress end, std::size_t max_count) {
-  std::vector<ListedEntry> entries;
-  Status status = storage_.scan(make_address_key(KeySpace::kLogEntry, disk_index_, begin),
-                                make_address_key(KeySpace::kLogEntry, disk_index_, end),
-                                [&](std::string_view key, std::string_view value) {
-                                  LogEntryValue entry = wire::decode<LogEntryValue>(value).value_or(LogEntryValue{});
-                                  entries.push_back({parse_address_key(key, entry.size), std::move(entry.id)});
-                                  return entries.size() < max_count;
-                                });
-  if (!status.ok()) return status;
-  return entries;
+  return parse_rows(storage_.collect_entries(make_log_range(begin, end, max_count)), parse_log_row);
+}
+
+Task<Result<std::vector<ListedEntry>>> ShardCatalog::read_log(Runtime& runtime, LogAddress begin, LogAddress end,
+                                                              std::size_t max_count) const {
+  return read_rows(runtime, storage_, make_log_range(begin, end, max_count), parse_log_row);
 }
 
 Result<std::vector<CatalogEntry>> ShardCatalog::scan_log_tail() {

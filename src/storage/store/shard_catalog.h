@@ -5,6 +5,8 @@
 #include <optional>
 #include <vector>
 
+#include "base/task.h"
+#include "runtime/runtime.h"
 #include "runtime/storage.h"
 #include "storage/store/log/log_format.h"
 
@@ -48,6 +50,14 @@ class ShardCatalog {
   // adjacent, and ordered by version.
   Result<std::vector<CatalogEntry>> scan_catalog(const ShardId* previous, std::size_t max_count);
 
+  // The same for a serving node, through `Storage::read_range`. After a disk's replacement, a page can span all of the
+  // old disk's erased keys.
+  Task<Result<std::vector<CatalogEntry>>> read_catalog(Runtime& runtime, const ShardId* previous,
+                                                       std::size_t max_count) const;
+
+  // The same for all shards of `key`.
+  Task<Result<std::vector<CatalogEntry>>> read_shards(Runtime& runtime, const Bytes& key) const;
+
   // Returns up to `max_count` shards of `key` with a version below `version`.
   Result<std::vector<CatalogEntry>> find_older_shards(const Bytes& key, Version version, std::size_t max_count);
 
@@ -56,6 +66,10 @@ class ShardCatalog {
 
   // Returns up to `max_count` shards whose addresses are in [begin, end), in the order of the log.
   Result<std::vector<ListedEntry>> scan_log(LogAddress begin, LogAddress end, std::size_t max_count);
+
+  // The same through `Storage::read_range`.
+  Task<Result<std::vector<ListedEntry>>> read_log(Runtime& runtime, LogAddress begin, LogAddress end,
+                                                  std::size_t max_count) const;
 
   // Blocks. Returns the shards that are durable in the log, but that the index has not taken: all of them, if the index
   // describes another volume.
@@ -107,7 +121,9 @@ class ShardCatalog {
   static std::optional<std::pair<std::uint8_t, ShardId>> parse_data_key(std::string_view storage_key);
 
  private:
-  Result<std::vector<CatalogEntry>> scan_range(const Bytes& begin, const Bytes& end, std::size_t max_count);
+  [[nodiscard]] ScanRange make_catalog_range(const ShardId* previous, std::size_t max_count) const;
+  [[nodiscard]] ScanRange make_version_range(const Bytes& key, Version version, std::size_t max_count) const;
+  [[nodiscard]] ScanRange make_log_range(LogAddress begin, LogAddress end, std::size_t max_count) const;
 
   Storage& storage_;
   std::uint8_t disk_index_;

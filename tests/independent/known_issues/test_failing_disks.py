@@ -7,7 +7,7 @@ import subprocess
 import time
 import unittest
 
-from harness import KIB, MIB, TmpfsTest, expect_failure, require_condition, run_program, wait_until
+from harness import KIB, MIB, TmpfsTest, require_condition, run_program, wait_until
 from load import start_load
 
 
@@ -162,7 +162,6 @@ class FailingDiskTest(TmpfsTest):
         self.assertTrue(wait_until(start_node, 10), cluster.read_log("node-0").splitlines()[-1])
         self.assert_other_disk_serves(10)
 
-    @expect_failure
     def test_a_node_serves_while_a_disk_with_many_shards_is_replaced(self):
         cluster = self.start_disks(0)
         cluster.stop_process("node-0")

@@ -101,6 +101,17 @@ class RocksStorageTest : public testing::Test {
     while (results.size() < started_count) runtime.get_event_loop().run_pass();
   }
 
+  // Returns the keys, and whether they arrived before the call returned.
+  std::pair<std::vector<Bytes>, bool> read_keys(const ScanRange& range) {
+    std::optional<RangeEntries> entries;
+    storage->read_range(range, [&](Result<RangeEntries> result) { entries = std::move(result).value(); });
+    const bool is_immediate = entries.has_value();
+    while (!entries) runtime.get_event_loop().run_pass();
+    std::vector<Bytes> keys;
+    for (const auto& [key, value] : *entries) keys.push_back(key);
+    return {keys, is_immediate};
+  }
+
   std::vector<Bytes> scan_keys(std::string_view begin, std::string_view end, std::size_t max_count = 100) {
     std::vector<Bytes> keys;
     const auto visit_entry = [&](std::string_view key, std::string_view /*value*/) {
@@ -120,6 +131,23 @@ class RocksStorageTest : public testing::Test {
   std::size_t started_count = 0;
   std::vector<bool> results;
 };
+
+TEST_F(RocksStorageTest, AWorkerStepsOverManyErasedKeys) {
+  WriteBatch puts;
+  WriteBatch erasures;
+  for (int index = 10'000; index < 15'000; ++index) {
+    for (const char* prefix : {"a", "b"}) puts.put(prefix + std::to_string(index), "value");
+    erasures.erase("b" + std::to_string(index));
+  }
+  erasures.erase_range("a", "b");
+  for (const char* key : {"a0", "a12000", "a2", "b2"}) erasures.put(key, "value");
+  start_write(std::move(puts));
+  start_write(std::move(erasures));
+  wait_for_writes();
+  EXPECT_EQ(read_keys({"a", "b", 1}), std::pair(std::vector<Bytes>{"a0"}, true));
+  EXPECT_EQ(read_keys({"a", "b", 64}), std::pair(std::vector<Bytes>{"a0", "a12000", "a2"}, false));
+  EXPECT_EQ(read_keys({"b", "c", 64}), std::pair(std::vector<Bytes>{"b2"}, false));
+}
 
 TEST_F(RocksStorageTest, CompactsLongRunsOfDeletionMarkersWithoutFurtherWrites) {
   point_erased_spaces = "K";

@@ -287,6 +287,19 @@ TEST_F(ShardStoreTest, EmptySegmentIsRemovedWithoutHoles) {
   EXPECT_FALSE(get_files().contains(make_segment_name(1)));
 }
 
+TEST_F(ShardStoreTest, EmptySegmentIsFoundByAWorkerIfTheIndexIsNotCached) {
+  for (std::uint64_t number = 0; number < 2; ++number) ASSERT_TRUE(write_shard(number, make_block_data()).ok());
+  start();
+  ASSERT_TRUE(write_shard(2, "data").ok());
+  disk.set_config({.read_miss_probability = 1});
+  for (std::uint64_t number = 0; number < 2; ++number) {
+    EXPECT_TRUE(get_files().contains(make_segment_name(1)));
+    store->erase_shard(make_id(number));
+    free_space();
+  }
+  EXPECT_FALSE(get_files().contains(make_segment_name(1)));
+}
+
 TEST_F(ShardStoreTest, WriteErrorFailsTheStoreForGood) {
   disk.get_directory(0).write_error = absl::DataLossError("injected");
   EXPECT_TRUE(absl::IsDataLoss(write_shard(0, "data")));

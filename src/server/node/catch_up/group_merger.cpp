@@ -4,6 +4,7 @@
 
 #include "control/placement/salvage.h"
 #include "net/rpc/call.h"
+#include "server/node/index_prefetch.h"
 #include "server/node/service/record_space.h"
 #include "storage/protocol/node_health.h"
 #include "storage/store/tail_stripe.h"
@@ -282,6 +283,7 @@ Task<Result<Epoch>> GroupMerger::merge_pages(Membership& membership) {
   Epoch settled_epoch = std::numeric_limits<Epoch>::max();
   for (std::optional<Bytes> begin = Bytes(); begin;) {
     const std::uint32_t page_size = get_page_size(membership);
+    co_await prefetch_record_page(node_, membership.membership_interval, *begin, page_size);
     const Result<RecordPage> sent_page = node_.records.scan_records(membership.membership_interval, *begin, page_size);
     if (!sent_page.ok()) co_return sent_page.status();
     const RecordDigests digests = sent_page->compute_digest();
@@ -504,6 +506,7 @@ Task<Result<std::optional<Bytes>>> GroupMerger::apply_pages(Membership& membersh
 Task<Status> GroupMerger::store_records(const Membership& membership, RecordStore::Batch batch) {
   const std::vector<Bytes> keys = batch.list_keys();
   if (Status status = co_await node_.write_records(std::move(batch)); !status.ok()) co_return status;
+  co_await prefetch_key_checks(node_, keys);
   // After a split, the keys belong to the memberships that have replaced this one.
   for (const Bytes& key : keys) node_.memberships.check_key(key);
   if (!membership.is_current) co_return absl::CancelledError("the node left the group");

@@ -360,28 +360,26 @@ void DiskArray::submit_write(std::uint8_t disk_index, CatalogEntry entry, Shard 
             });
 }
 
-Result<std::vector<ListedEntry>> DiskArray::scan_log(std::uint8_t disk_index, LogAddress begin, LogAddress end,
-                                                     std::size_t max_count) {
-  auto entries = get_shards(disk_index).get_catalog().scan_log(begin, end, max_count);
+Task<Result<std::vector<ListedEntry>>> DiskArray::scan_log(std::uint8_t disk_index, LogAddress begin, LogAddress end,
+                                                           std::size_t max_count) {
+  auto entries = co_await get_shards(disk_index).get_catalog().read_log(runtime_, begin, end, max_count);
   check_catalog_status(disk_index, entries.status());
-  return entries;
+  co_return entries;
 }
 
-Result<std::vector<CatalogEntry>> DiskArray::scan_catalog(std::uint8_t disk_index,
-                                                          const std::optional<ShardId>& previous,
-                                                          std::size_t max_count) {
-  auto entries = get_shards(disk_index).get_catalog().scan_catalog(previous ? &*previous : nullptr, max_count);
+Task<Result<std::vector<CatalogEntry>>> DiskArray::scan_catalog(std::uint8_t disk_index,
+                                                                std::optional<ShardId> previous,
+                                                                std::size_t max_count) {
+  const ShardId* previous_id = previous ? &*previous : nullptr;
+  auto entries = co_await get_shards(disk_index).get_catalog().read_catalog(runtime_, previous_id, max_count);
   check_catalog_status(disk_index, entries.status());
-  return entries;
+  co_return entries;
 }
 
-Result<std::vector<CatalogEntry>> DiskArray::list_shards(std::uint8_t disk_index, const Bytes& key) {
-  auto entries = get_shards(disk_index)
-                     .get_catalog()
-                     .find_older_shards(key, {.epoch = std::numeric_limits<Epoch>::max()},
-                                        std::numeric_limits<std::size_t>::max());
+Task<Result<std::vector<CatalogEntry>>> DiskArray::list_shards(std::uint8_t disk_index, Bytes key) {
+  auto entries = co_await get_shards(disk_index).get_catalog().read_shards(runtime_, key);
   check_catalog_status(disk_index, entries.status());
-  return entries;
+  co_return entries;
 }
 
 void DiskArray::check_catalog_status(std::uint8_t disk_index, const Status& status) {

@@ -65,17 +65,17 @@ class DiskArray {
   void rewrite_shard(std::uint8_t disk_index, ShardId id, const ShardView& shard, const IoTags& tags,
                      WriteCallback callback);
 
-  // As `ShardCatalog::scan_catalog`, but a damaged catalog fails the disk: its shards could be neither scrubbed nor
+  // As `ShardCatalog::read_catalog`, but a damaged catalog fails the disk: its shards could be neither scrubbed nor
   // collected.
-  Result<std::vector<CatalogEntry>> scan_catalog(std::uint8_t disk_index, const std::optional<ShardId>& previous,
-                                                 std::size_t max_count);
+  Task<Result<std::vector<CatalogEntry>>> scan_catalog(std::uint8_t disk_index, std::optional<ShardId> previous,
+                                                       std::size_t max_count);
 
-  // The same for `ShardCatalog::scan_log`.
-  Result<std::vector<ListedEntry>> scan_log(std::uint8_t disk_index, LogAddress begin, LogAddress end,
-                                            std::size_t max_count);
+  // The same for `ShardCatalog::read_log`.
+  Task<Result<std::vector<ListedEntry>>> scan_log(std::uint8_t disk_index, LogAddress begin, LogAddress end,
+                                                  std::size_t max_count);
 
-  // The same for all shards of `key`.
-  Result<std::vector<CatalogEntry>> list_shards(std::uint8_t disk_index, const Bytes& key);
+  // The same for `ShardCatalog::read_shards`.
+  Task<Result<std::vector<CatalogEntry>>> list_shards(std::uint8_t disk_index, Bytes key);
 
   // Returns true if a shard of `version` is being written. The change handler then runs when the write ends.
   bool watch_pending_write(Version version);

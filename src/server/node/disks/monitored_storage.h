@@ -32,6 +32,10 @@ class MonitoredStorage final : public Storage {
   void prefetch(const ScanRange& range, PrefetchCallback on_cached) override {
     storage_.prefetch(range, std::move(on_cached));
   }
+  void run_nonblocking(absl::FunctionRef<void()> function) override { storage_.run_nonblocking(function); }
+  void read_range(const ScanRange& range, RangeCallback on_read) override {
+    storage_.read_range(range, std::move(on_read));
+  }
   std::uint64_t get_free_bytes() override { return storage_.get_free_bytes(); }
   Volume& get_volume(std::uint8_t disk_index) override { return storage_.get_volume(disk_index); }
   void reopen_volume(std::uint8_t disk_index, std::optional<std::string> path) override {

@@ -41,7 +41,7 @@ Task<bool> ShardMigrator::run_pass(std::uint8_t disk_index) {
   std::size_t moved_count = 0;
   std::size_t remaining_count = 0;
   for (std::optional<ShardId> previous;; co_await sleep_for(node_.runtime, kStepInterval)) {
-    const auto entries = node_.disks.scan_catalog(disk_index, previous, kStepSize);
+    const auto entries = co_await node_.disks.scan_catalog(disk_index, previous, kStepSize);
     if (!entries.ok() || node_.disks.is_failed(disk_index)) co_return false;
     if (entries->empty()) break;
     for (const CatalogEntry& entry : *entries) {

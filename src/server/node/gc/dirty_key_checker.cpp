@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "server/node/gc/ended_membership_intervals.h"
+#include "server/node/index_prefetch.h"
 #include "storage/protocol/stripe_spread.h"
 
 namespace tierq {
@@ -24,8 +25,11 @@ Task<> DirtyKeyChecker::check_dirty_keys() {
   node_.dirty_keys.start_generation();
   if (!(co_await node_.write_records({})).ok()) co_return;
   for (std::optional<DirtyKeyQueue::Entry> previous;; co_await sleep_for(node_.runtime, kStepInterval)) {
-    const Result<std::vector<DirtyKeyQueue::Entry>> entries = node_.dirty_keys.scan_entries(previous, kStepSize);
+    const auto entries = co_await node_.dirty_keys.scan_entries(node_.runtime, previous, kStepSize);
     if (!entries.ok() || entries->empty()) co_return;
+    std::vector<Bytes> keys;
+    for (const DirtyKeyQueue::Entry& entry : *entries) keys.push_back(entry.key);
+    co_await prefetch_records(node_, std::move(keys));
     WriteBatch batch;
     std::vector<std::pair<std::uint8_t, const Bytes*>> unresolved;
     std::size_t checked_count = 0;
@@ -51,8 +55,8 @@ Task<> DirtyKeyChecker::check_dirty_keys() {
 
 Task<bool> DirtyKeyChecker::check_dirty_key(std::uint8_t disk_index, const Bytes& key) {
   if (node_.disks.is_failed(disk_index)) co_return false;
-  Result<std::vector<CatalogEntry>> entries = node_.disks.list_shards(disk_index, key);
-  if (!entries.ok()) co_return false;
+  Result<std::vector<CatalogEntry>> entries = co_await node_.disks.list_shards(disk_index, key);
+  if (!entries.ok() || node_.disks.is_failed(disk_index)) co_return false;
   bool is_resolved = has_own_shards(disk_index, key);
 
   // The stripes of one version share one decision, but only while nothing suspends: the map may change meanwhile.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "server/node/gc/record_handover.h"
+#include "server/node/index_prefetch.h"
 #include "server/node/startup/import_filter.h"
 
 namespace tierq {
@@ -28,6 +29,7 @@ Task<> erase_membership_interval(NodeState node, MembershipInterval membership_i
   }
   std::size_t kept_count = 0;
   for (std::optional<Bytes> begin = Bytes(); begin;) {
+    co_await prefetch_record_page(node, membership_interval, *begin, kStepSize);
     const Result<RecordPage> page = node.records.scan_records(membership_interval, *begin, kStepSize);
     if (!page.ok()) co_return;
     const auto kept_keys = co_await hand_over_records(node, membership_interval.group, page->records);

@@ -59,16 +59,17 @@ bool may_be_lost(const NodeState& node, GroupId group, const KeyedRecord& entry,
 }
 
 // This node's shards of the record. The members' repair reads only from the locations that a record names.
-ShardLocations list_own_locations(const NodeState& node, const KeyedRecord& entry) {
+Task<ShardLocations> list_own_locations(NodeState node, const KeyedRecord& entry) {
   ShardLocations locations;
   for (std::uint8_t index = 0; index < node.disks.get_disk_count(); ++index) {
     if (node.disks.is_failed(index)) continue;
-    for (const CatalogEntry& shard : node.disks.list_shards(index, entry.key).value_or(std::vector<CatalogEntry>())) {
+    const auto shards = co_await node.disks.list_shards(index, entry.key);
+    for (const CatalogEntry& shard : shards.value_or(std::vector<CatalogEntry>())) {
       if (shard.id.version == entry.record.version)
         locations.push_back({shard.id.shard_index, {node.config.id, index}});
     }
   }
-  return locations;
+  co_return locations;
 }
 
 // Another former member may have handed over the record without a shard.
@@ -105,7 +106,7 @@ Task<Status> hand_over_record(NodeState node, const KeyedRecord& entry, absl::fl
   if (!is_missing && !lacks_all_shards(*lookup, entry.record)) co_return absl::OkStatus();
 
   KeyedRecord located_entry = entry;
-  located_entry.record.add_locations(list_own_locations(node, entry));
+  located_entry.record.add_locations(co_await list_own_locations(node, entry));
   if (!entry.record.is_confirmed && entry.record.exists) {
     // Another former member may return with the shards before the write expires.
     if (!(co_await restore_shards(node.maps, located_entry, node.runtime.now() + kRecordTimeout)).ok()) {

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "runtime/concurrent_loop.h"
+#include "runtime/range_read.h"
 #include "runtime/storage_keys.h"
 #include "storage/protocol/record_reader.h"
 
@@ -29,26 +30,31 @@ Duration TailStripeCollector::get_pass_interval() const {
   return std::max(kMinPassInterval, node_.config.collection_delay / 4);
 }
 
-TailStripeCollector::Page TailStripeCollector::read_page(const Bytes& begin) const {
+Task<TailStripeCollector::Page> TailStripeCollector::read_page(Bytes begin) const {
+  ScanRange range{std::move(begin), get_prefix_end(make_storage_key(KeySpace::kSegmentCheck)), kPageSize};
   Page page;
-  const auto add_check = [&](std::string_view key, std::string_view value) {
-    if (std::optional<SegmentCheck> check = wire::decode<SegmentCheck>(value))
-      page.emplace_back(key, std::move(*check));
-    return page.size() < kPageSize;
-  };
-  node_.storage.scan(begin, get_prefix_end(make_storage_key(KeySpace::kSegmentCheck)), add_check).IgnoreError();
-  return page;
+  while (page.size() < kPageSize) {
+    range.max_count = kPageSize - page.size();
+    const RangeEntries rows = (co_await read_range(node_.runtime, node_.storage, range)).value_or(RangeEntries());
+    for (const auto& [key, value] : rows) {
+      if (std::optional<SegmentCheck> check = wire::decode<SegmentCheck>(value))
+        page.emplace_back(key, std::move(*check));
+    }
+    if (rows.size() < range.max_count) break;
+    range.begin = get_successor(rows.back().first);
+  }
+  co_return page;
 }
 
 // The checks of an earlier process are due in the first pass, or a node that keeps restarting would run none. A check
 // is safe at any time: the head's shards and pins carry `collection_delay`.
 Task<> TailStripeCollector::run_passes() {
   const Bytes prefix = make_storage_key(KeySpace::kSegmentCheck);
-  bool is_overdue = !read_page(prefix).empty();
+  bool is_overdue = !(co_await read_page(prefix)).empty();
   for (Bytes begin = prefix;;) {
     const Duration interval = is_overdue ? kRestartDelay : get_pass_interval();
     co_await sleep_for(node_.runtime, begin == prefix ? interval : kStepInterval);
-    const Page page = read_page(begin);
+    const Page page = co_await read_page(begin);
     begin = page.size() == kPageSize ? get_successor(page.back().first) : prefix;
     (co_await run_concurrently(node_.runtime, page.size(), kMaxConcurrency, [&](std::size_t index) {
       return run_check_if_due(page[index].first, page[index].second, is_overdue);

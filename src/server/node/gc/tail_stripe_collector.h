@@ -33,7 +33,7 @@ class TailStripeCollector {
 
   using Page = std::vector<std::pair<Bytes, SegmentCheck>>;  // With storage keys.
 
-  [[nodiscard]] Page read_page(const Bytes& begin) const;
+  Task<Page> read_page(Bytes begin) const;
   [[nodiscard]] Duration get_pass_interval() const;
   Task<> run_passes();
   Task<Status> run_check_if_due(const Bytes& storage_key, const SegmentCheck& check, bool is_overdue);

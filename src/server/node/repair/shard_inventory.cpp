@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "runtime/storage_keys.h"
+#include "server/node/index_prefetch.h"
 
 namespace tierq {
 namespace {
@@ -15,6 +16,9 @@ constexpr Duration kRetryInterval = 1s;
 // `kMaxPostponement`.
 constexpr int kPauseFactor = 9;
 constexpr Duration kMaxPostponement = 10min;
+
+// The scan of a group with a single page does not pause by itself.
+constexpr std::size_t kMaxScansPerPass = 4;
 
 // After errors the pause doubles instead, at most this many times.
 constexpr int kMaxDoublingCount = 10;
@@ -179,8 +183,12 @@ Task<> ShardInventory::run_inventories() {
 
   while (true) {
     bool is_pending = false;
+    std::size_t scan_count = 0;
     for (const MembershipPtr& membership : node_.memberships.list_unsettled_memberships()) {
-      if (membership->needs_inventory || membership->needs_refill()) co_await scan_records(*membership);
+      if (membership->needs_inventory || membership->needs_refill()) {
+        co_await scan_records(*membership);
+        if (++scan_count % kMaxScansPerPass == 0) co_await sleep_for(node_.runtime, 1ns);
+      }
       is_pending = is_pending || membership->needs_inventory || membership->inventory_cursor;
     }
     co_await signal_.wait_until(is_pending ? node_.runtime.now() + kRetryInterval : kNever);
@@ -197,9 +205,12 @@ Task<Status> ShardInventory::replay_queue() {
                                                                                       : kStepInterval;
   };
   for (std::optional<DirtyKeyQueue::Entry> previous;; co_await sleep_for(node_.runtime, get_interval())) {
-    Result<std::vector<DirtyKeyQueue::Entry>> entries = node_.dirty_keys.scan_entries(previous, kStepSize);
+    auto entries = co_await node_.dirty_keys.scan_entries(node_.runtime, previous, kStepSize);
     if (!entries.ok()) co_return entries.status();
-    for (const DirtyKeyQueue::Entry& entry : *entries) node_.memberships.check_key(entry.key);
+    std::vector<Bytes> keys;
+    for (const DirtyKeyQueue::Entry& entry : *entries) keys.push_back(entry.key);
+    co_await prefetch_key_checks(node_, keys);
+    for (const Bytes& key : keys) node_.memberships.check_key(key);
     if (entries->size() < kStepSize) co_return absl::OkStatus();
     previous = std::move(entries->back());
   }
@@ -207,6 +218,7 @@ Task<Status> ShardInventory::replay_queue() {
 
 // The first inventory goes on when `missing` is full, to count the backlog. A refill stops there.
 Task<> ShardInventory::scan_records(Membership& membership) {
+  co_await prefetch_page_checks(node_, membership, membership.inventory_cursor.value_or(Bytes()));
   const bool is_first = membership.needs_inventory;
   const TimePoint start_time = node_.runtime.now();
   std::optional<Bytes> begin = is_first ? Bytes() : membership.inventory_cursor;
@@ -220,7 +232,10 @@ Task<> ShardInventory::scan_records(Membership& membership) {
     if (!page.ok()) co_return;
     for (const auto& [key, record] : page->records) node_.memberships.check_record(membership, key, record);
     if (!is_first) membership.inventory_cursor = page->next_key;
-    if (page->next_key) co_await sleep_for(node_.runtime, kStepInterval);
+    if (const std::optional<Bytes>& next_key = page->next_key) {
+      co_await sleep_for(node_.runtime, kStepInterval);
+      co_await prefetch_page_checks(node_, membership, *next_key);
+    }
     begin = is_first ? page->next_key : membership.inventory_cursor;
   }
   membership.examination_duration += node_.runtime.now() - start_time;

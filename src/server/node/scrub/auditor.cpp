@@ -130,6 +130,8 @@ Task<Status> Auditor::check_shards(Membership& membership) {
   if (Status status = co_await node_.write_records({}); !status.ok()) co_return status;
   UsageCounters counters;
   for (std::optional<Bytes> begin = Bytes(); begin && membership.is_current;) {
+    co_await prefetch_page_checks(node_, membership, *begin);
+    if (!membership.is_current) break;
     Result<RecordPage> page = node_.records.scan_records(membership_interval, *begin, kStepSize);
     if (!page.ok()) co_return page.status();
     WriteBatch batch;
@@ -154,10 +156,14 @@ Task<Status> Auditor::check_shards(Membership& membership) {
 }
 
 Task<> Auditor::audit_catalog(std::uint8_t disk_index) {
-  Progress& progress = progress_[disk_index];
-  while (!progress.is_finished && !node_.disks.is_failed(disk_index)) {
-    const auto entries = node_.disks.scan_catalog(disk_index, progress.last_shard, kStepSize);
+  while (!progress_[disk_index].is_finished && !node_.disks.is_failed(disk_index)) {
+    const auto entries = co_await node_.disks.scan_catalog(disk_index, progress_[disk_index].last_shard, kStepSize);
     if (!entries.ok()) co_return;
+    std::vector<Bytes> keys;
+    for (const CatalogEntry& entry : *entries) keys.push_back(entry.id.key);
+    co_await prefetch_records(node_, std::move(keys));
+    if (node_.disks.is_failed(disk_index)) co_return;
+    Progress& progress = progress_[disk_index];
     const bool was_empty = entries->empty() && !progress.last_shard;
     WriteBatch batch;
     for (const CatalogEntry& entry : *entries) {

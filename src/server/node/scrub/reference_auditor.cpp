@@ -9,6 +9,7 @@
 #include "base/codec.h"
 #include "runtime/concurrent_loop.h"
 #include "runtime/storage_keys.h"
+#include "server/node/index_prefetch.h"
 #include "server/s3/schema.h"
 #include "storage/protocol/record_reader.h"
 #include "storage/store/tail_stripe.h"
@@ -115,6 +116,7 @@ Task<Status> ReferenceAuditor::audit_group(MembershipPtr membership, bool is_ful
   // An abandoned group can return to an earlier record, whose stripes were collected in any group.
   is_full = is_full || node_.maps.get_map().groups[result.group].abandonment_epoch != 0;
   for (std::optional<Bytes> begin = Bytes(); begin; co_await sleep_for(node_.runtime, kSlowStepInterval)) {
+    co_await prefetch_record_page(node_, membership->membership_interval, *begin, kStepSize);
     if (!membership->is_current) co_return absl::CancelledError("the node left the group");
     const Result<RecordPage> page = node_.records.scan_records(membership->membership_interval, *begin, kStepSize);
     if (!page.ok()) co_return page.status();

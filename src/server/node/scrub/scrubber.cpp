@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "runtime/completion.h"
 #include "runtime/storage_keys.h"
+#include "server/node/index_prefetch.h"
 
 namespace tierq {
 namespace {
@@ -84,28 +85,33 @@ void Scrubber::start_pass() {
     tasks_.spawn(scrub_disk(disk_index, {}, /*is_retry=*/schedule_.is_disk_skipped(disk_index)));
 }
 
-Result<std::optional<std::vector<CatalogEntry>>> Scrubber::scan_page(std::uint8_t disk_index, Cursor& cursor,
-                                                                     LogAddress end) {
-  ShardStore& shards = node_.disks.get_shards(disk_index);
-  if (!cursor.next_address && shards.has_shard_values()) {
-    auto entries = node_.disks.scan_catalog(disk_index, cursor.last_value, kPageSize);
-    if (!entries.ok()) return entries.status();
+Task<Result<std::optional<std::vector<CatalogEntry>>>> Scrubber::scan_page(std::uint8_t disk_index, Cursor& cursor,
+                                                                           LogAddress end) {
+  const auto get_shards = [&]() -> ShardStore& { return node_.disks.get_shards(disk_index); };  // It can be replaced.
+  if (!cursor.next_address && get_shards().has_shard_values()) {
+    auto entries = co_await node_.disks.scan_catalog(disk_index, cursor.last_value, kPageSize);
+    if (!entries.ok()) co_return entries.status();
     if (!entries->empty()) {
       cursor.last_value = entries->back().id;
       std::erase_if(*entries, [](const CatalogEntry& entry) { return entry.address.has_value(); });
-      return std::move(*entries);
+      co_return std::move(*entries);
     }
   }
-  if (!shards.has_log()) return std::nullopt;
-  const auto listed = node_.disks.scan_log(disk_index, cursor.next_address.value_or(LogAddress{}), end, kPageSize);
-  if (!listed.ok()) return listed.status();
-  if (listed->empty()) return std::nullopt;
+  if (!get_shards().has_log()) co_return std::nullopt;
+  const auto listed =
+      co_await node_.disks.scan_log(disk_index, cursor.next_address.value_or(LogAddress{}), end, kPageSize);
+  if (!listed.ok()) co_return listed.status();
+  if (listed->empty()) co_return std::nullopt;
+  std::vector<Bytes> storage_keys;
+  for (const ListedEntry& entry : *listed)
+    storage_keys.push_back(get_shards().get_catalog().make_catalog_key(entry.id));
+  co_await prefetch_index_keys(node_, std::move(storage_keys));
   std::vector<CatalogEntry> entries;
   for (const auto& [address, id] : *listed) {
-    if (auto entry = shards.find_entry(id).value_or(CatalogEntry{.id = id})) entries.push_back(std::move(*entry));
+    if (auto entry = get_shards().find_entry(id).value_or(CatalogEntry{.id = id})) entries.push_back(std::move(*entry));
     cursor.next_address = {address.segment, address.offset + 1};
   }
-  return entries;
+  co_return entries;
 }
 
 // The pass ends at what was the end of the log at its start. Later entries were verified when they were written.
@@ -117,7 +123,7 @@ Task<> Scrubber::scrub_disk(std::uint8_t disk_index, Cursor cursor, bool is_retr
   while (!node_.disks.is_failed(disk_index)) {
     co_await sleep_for(node_.runtime, kPageInterval);
     Cursor next = cursor;
-    const auto page = scan_page(disk_index, next, end);
+    const auto page = co_await scan_page(disk_index, next, end);
     if (!page.ok()) {
       // Ending the pass would leave the remaining shards unread for another `scrub_interval`.
       co_await sleep_for(node_.runtime, kScanRetryDelay);

@@ -35,7 +35,8 @@ class Scrubber {
   Task<> scrub_disk(std::uint8_t disk_index, Cursor cursor, bool is_retry);
 
   // Returns the next shards to read, and moves `cursor` behind them. Yields no value at the end.
-  Result<std::optional<std::vector<CatalogEntry>>> scan_page(std::uint8_t disk_index, Cursor& cursor, LogAddress end);
+  Task<Result<std::optional<std::vector<CatalogEntry>>>> scan_page(std::uint8_t disk_index, Cursor& cursor,
+                                                                   LogAddress end);
 
   std::optional<Cursor> load_cursor(std::uint8_t disk_index);
   void save_cursor(std::uint8_t disk_index, const Cursor& cursor);

@@ -29,6 +29,12 @@ class DetachableStorage final : public Storage {
       if (user == user_number_) on_cached();
     });
   }
+  void run_nonblocking(absl::FunctionRef<void()> function) override { storage_.run_nonblocking(function); }
+  void read_range(const ScanRange& range, RangeCallback on_read) override {
+    storage_.read_range(range, [this, user = user_number_, on_read = std::move(on_read)](auto entries) mutable {
+      if (user == user_number_) on_read(std::move(entries));
+    });
+  }
   std::uint64_t get_free_bytes() override { return storage_.get_free_bytes(); }
   Volume& get_volume(std::uint8_t disk_index) override { return storage_.get_volume(disk_index); }
   void reopen_volume(std::uint8_t disk_index, std::optional<std::string> path) override {

@@ -100,7 +100,7 @@ class LogRecovery {
 
   Task<Status> bind_volume() {
     if (state_.binding.volume_id != 0) co_return absl::OkStatus();
-    const auto entries = catalog_.scan_catalog(nullptr, 1);
+    const auto entries = co_await catalog_.read_catalog(runtime_, nullptr, 1);
     if (!entries.ok()) co_return entries.status();
     is_rebuilding_ = true;
     state_.binding = {state_.superblock.value_or(Superblock{}).volume_id, state_.release_mark.value_or(0),

@@ -123,8 +123,25 @@ bool LogSpace::is_removable(std::uint32_t segment) {
     return false;
   }
   if (!unindexed_entries_.empty() && unindexed_entries_.front().segment <= segment) return false;
-  const auto entries = catalog_.scan_log({segment}, {segment + 1}, 1);
+  if (empty_segments_.erase(segment) > 0) return true;
+  Result<std::vector<ListedEntry>> entries;
+  storage_.run_nonblocking([&] { entries = catalog_.scan_log({segment}, {segment + 1}, 1); });
+  if (absl::IsUnavailable(entries.status()) && searched_segments_.insert_or_assign(segment, true).second)
+    tasks_.spawn(search_segment(segment));
   return entries.ok() && entries->empty();
+}
+
+// The segment gets no more entries, so once it is empty it stays so.
+Task<> LogSpace::search_segment(std::uint32_t segment) {
+  co_await sleep_for(runtime_, 0s);  // The caller iterates over `erased_extents_`.
+  while (std::exchange(searched_segments_[segment], false)) {
+    const auto entries = co_await catalog_.read_log(runtime_, {segment}, {segment + 1}, 1);
+    if (!entries.ok() || !entries->empty()) continue;
+    empty_segments_.insert(segment);
+    add_erased_extent({segment});
+    break;
+  }
+  searched_segments_.erase(segment);
 }
 
 bool LogSpace::is_last_block(LogAddress block) const {

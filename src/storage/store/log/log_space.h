@@ -52,6 +52,7 @@ class LogSpace {
   [[nodiscard]] bool is_last_block(LogAddress block) const;
   [[nodiscard]] bool is_block_in_use(LogAddress block);
   [[nodiscard]] bool is_removable(std::uint32_t segment);
+  Task<> search_segment(std::uint32_t segment);
   void finish_step(const Step& step);
 
   Runtime& runtime_;
@@ -73,6 +74,12 @@ class LogSpace {
   bool is_stepping_ = false;
   bool is_checking_ = false;
   std::uint32_t next_checked_segment_ = 0;
+
+  // The segments that `search_segment` works on, with whether they may have changed since its read began, and those
+  // that it has found empty.
+  absl::btree_map<std::uint32_t, bool> searched_segments_;
+  absl::btree_set<std::uint32_t> empty_segments_;
+  TaskScope tasks_;
 };
 
 }  // namespace tierq

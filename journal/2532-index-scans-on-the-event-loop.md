@@ -1,0 +1,39 @@
+# Scans of the index held the event loop
+
+Cases review-1 and volumes-13, and the row J23. The review of 0.7.0 and the independent check of volumes each found the first.
+
+## How it showed
+After `tierq disk replace`, the node answered nothing for 1.4 µs per shard of the old disk: 12 s with 10 million. With an uncached index, it also waited for the device in each page of an audit, a scrub, an inventory, a merge or a listing.
+
+## Cause
+A replacement erases the disk's catalog by range. Our scans [ignore range tombstones](151-scan-errors.md) and confirm each key by a get, because RocksDB 7.8 can drop a read error otherwise. So a page of 64 entries stepped over the whole old catalog.
+Callers bounded their results, not their work, and the simulator's index takes no time.
+
+## Options
+| Option | Result |
+|---|---|
+| Skip the covered keys with an iterator that applies tombstones | Not built. It is the iterator that drops errors, so a scrub could skip live shards. |
+| Compact the range before the disk reopens | Not built. A crash in between, a full volume or a store of 0.7.0 leaves the covered keys. |
+| Return a resume key from every scan | Not built. Each caller would need a second kind of cursor, and uncached pages would still block. |
+| Try the page without blocking, and otherwise read it on a worker | Chosen. One rule covers the cache, deletion markers and covered keys. |
+
+## Fix
+`Storage::read_range` gives up on the event loop at an uncached block, after 256 covered keys or at 1,024 deletion markers in a row, and then uses a worker. Its result can be slightly old. That is safe for the catalog, the dirty-key queue and the segment checks, whose readers decide from current state.
+It is not safe for records: the check of an old record could clear a missing shard of the new one. So pages of records are prefetched, together with their shards' entries, and then read again.
+
+The prefetch of single keys used to probe only the first six. It now probes all, because the row cache makes the following get nearly free.
+
+## Checks of the whole kind
+- A real process logs each pass over 50 ms, with its CPU time.
+- The simulator aborts when the scans of one pass visit over 16,384 keys. `tierq bench` turns that off.
+  Its first run found one more place, in seed 9 of the campaign's `splits`: the inventory went through all groups of a single page without a pause. It now yields after four.
+- A simulated index can evict its cache, and counts the reads that would then block.
+
+## Cost
+An audit and an inventory decode each page of records twice. Not measured.
+
+## Left open
+The reads of single keys when a shard is stored or erased and when tombstones are purged, and the count of all records after a missed split.
+
+## Tests
+`RocksStorageTest.AWorkerStepsOverManyErasedKeys`, `EventLoopWorkTest.*`, `ShardStoreTest.EmptySegmentIsFoundByAWorker*`, `SimStorageTest.AbortsIfOnePass*`, and on real processes `test_a_node_serves_while_a_disk_with_many_shards_is_replaced`.
