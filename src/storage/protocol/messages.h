@@ -166,6 +166,8 @@ struct ListRecords {
     // As in `ReadRecord::Reply`.
     bool lacks_lease = false;
     std::optional<Duration> node_time;
+
+    Duration queue_wait{};  // For the node's CPU, behind other listings.
   };
 
   Epoch map_epoch = 0;

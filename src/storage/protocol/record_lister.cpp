@@ -187,7 +187,7 @@ std::uint32_t estimate_node_key_count(const ClusterMap& map, const ListRange& ra
 }
 
 Task<Result<RecordPage>> list_once(MapClient& maps, const ListRange& range, std::size_t max_count, bool is_quorum_only,
-                                   TimePoint deadline, bool* is_partial = nullptr) {
+                                   TimePoint deadline, Duration& queue_wait, bool* is_partial = nullptr) {
   if (ReadBarrier* barrier = maps.get_read_barrier()) {
     const Status status = co_await barrier->try_pass(std::nullopt, deadline);
     if (!status.ok() && is_partial == nullptr) co_return status;
@@ -207,6 +207,7 @@ Task<Result<RecordPage>> list_once(MapClient& maps, const ListRange& range, std:
   }
   const TimePoint attempt_deadline =
       std::min(deadline, runtime.now() + maps.get_retry_budget().extend_timeout(kAttemptTimeout));
+  Status failure = absl::UnavailableError("too few members of a group answered the listing");
   while (true) {
     auto outcome =
         co_await calls.wait_for_outcome(std::min(attempt_deadline, runtime.now() + get_health_check_interval(maps)));
@@ -214,7 +215,9 @@ Task<Result<RecordPage>> list_once(MapClient& maps, const ListRange& range, std:
     if (outcome) {
       if (absl::IsFailedPrecondition(outcome->result.status()))
         maps.synchronize_with(static_cast<NodeId>(outcome->tag));
+      if (is_busy(outcome->result.status())) failure = outcome->result.status();
       if (!outcome->result.ok()) continue;
+      queue_wait = std::max(queue_wait, outcome->result->queue_wait);
       maps.record_node_time(static_cast<NodeId>(outcome->tag), outcome->result->node_time);
       outcome->result->lacks_lease |= !maps.trusts_lease(static_cast<NodeId>(outcome->tag));
       replies[outcome->tag] = std::move(*outcome->result);
@@ -222,7 +225,8 @@ Task<Result<RecordPage>> list_once(MapClient& maps, const ListRange& range, std:
       co_return co_await confirm_page(maps, merge_replies(replies, range, max_count), range, deadline);
     } else if ((is_quorum_only && has_silent_node(maps, replies)) || calls.get_pending_count() == 0 ||
                runtime.now() >= attempt_deadline) {
-      if (is_partial == nullptr) co_return absl::UnavailableError("too few members of a group answered the listing");
+      queue_wait = std::max(queue_wait, get_retry_delay(failure));
+      if (is_partial == nullptr) co_return failure;
       *is_partial = true;
       CandidatePage page = merge_replies(replies, range, max_count);
       std::erase_if(page.candidates, [&](const Candidate& candidate) { return !candidate.is_confirmed(map); });
@@ -234,15 +238,17 @@ Task<Result<RecordPage>> list_once(MapClient& maps, const ListRange& range, std:
 }  // namespace
 
 Task<Result<RecordPage>> list_records(MapClient& maps, ListRange range, std::uint32_t max_count, TimePoint deadline,
-                                      bool* is_partial) {
+                                      bool* is_partial, Duration* queue_wait) {
+  Duration unused_wait{};
+  Duration& max_wait = queue_wait != nullptr ? *queue_wait : unused_wait;
   // The first attempt reads five copies of each record instead of nine, but needs every node that is up.
-  if (Result<RecordPage> page = co_await list_once(maps, range, max_count, /*is_quorum_only=*/true, deadline);
+  if (Result<RecordPage> page = co_await list_once(maps, range, max_count, /*is_quorum_only=*/true, deadline, max_wait);
       page.ok())
     co_return page;
   Backoff backoff(maps.get_client().get_runtime(), deadline);
   while (true) {
     Result<RecordPage> page =
-        co_await list_once(maps, range, max_count, /*is_quorum_only=*/false, deadline, is_partial);
+        co_await list_once(maps, range, max_count, /*is_quorum_only=*/false, deadline, max_wait, is_partial);
     if (page.ok() || !co_await backoff.wait_for_retry()) co_return page;
   }
 }

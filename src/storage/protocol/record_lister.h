@@ -14,7 +14,9 @@ namespace tierq {
 //
 // With `is_partial`, groups without a quorum do not fail the listing. It then sets that flag, and returns only the keys
 // that a read quorum holds.
+//
+// `queue_wait` is raised to the longest time for which a node that the listing needed has queued it.
 Task<Result<RecordPage>> list_records(MapClient& maps, ListRange range, std::uint32_t max_count, TimePoint deadline,
-                                      bool* is_partial = nullptr);
+                                      bool* is_partial = nullptr, Duration* queue_wait = nullptr);
 
 }  // namespace tierq

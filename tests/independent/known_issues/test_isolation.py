@@ -9,7 +9,7 @@ import statistics
 import time
 import unittest
 
-from harness import HOST, KIB, S3_PORT, TmpfsTest, expect_failure, map_concurrently, require_condition
+from harness import HOST, KIB, S3_PORT, TmpfsTest, map_concurrently, require_condition
 from load import Load, receive_status, start_load
 
 
@@ -46,7 +46,6 @@ class IsolationTest(TmpfsTest):
         client.require_success("PUT", "/site", fields={"x-amz-acl": "public-read"})
         return client
 
-    @expect_failure
     def test_listings_take_no_node_down(self):
         cluster = self.start_cluster(node={"disks_per_node": 12}, gateway={"threads": 4})
         gold = cluster.add_tenant("--tier", "gold", "--reservation", 2000)

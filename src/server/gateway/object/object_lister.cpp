@@ -16,7 +16,6 @@ namespace {
 constexpr std::uint32_t kMaxListCount = 1024;
 
 // A listing keeps every node busy, so a tenant has few in progress, and each asks for few keys at a time.
-constexpr std::uint64_t kMaxListingCount = 256;
 constexpr std::size_t kListedKeysPerNode = 8;
 constexpr Duration kCpuCostPerListedKey = 10us;  // Each arrives from nine members.
 
@@ -44,9 +43,10 @@ ObjectLister::ObjectLister(Pipeline& pipeline, const ResourceScheduler& resource
                         resources.listener),
       class_slots_(pipeline.runtime, kSlotConfig, resources.listener),
       tenant_slots_(pipeline.runtime, kSlotConfig, resources.listener),
-      admitted_listings_(pipeline.runtime,
-                         {.resource = Resource::kCpu, .capacity = kMaxListingCount, .reservations = &reservations_},
-                         resources.listener) {}
+      admitted_listings_(
+          pipeline.runtime,
+          {.resource = Resource::kCpu, .capacity = ListingWindow::kCapacity, .reservations = &reservations_},
+          resources.listener) {}
 
 // Leaves the listing half of its remaining time.
 Task<Result<TenantBudget::Grant>> ObjectLister::acquire_grant(TenantBudget& budget, TenantId account,
@@ -69,8 +69,10 @@ Task<Result<RecordPage>> ObjectLister::list_in_steps(RequestContext context, Lis
     const auto count = static_cast<std::uint32_t>(was_empty ? step_size : std::min(step_size, missing_count));
     co_await pipeline_.cpu.wait_for_turn({context.tenant, kCpuCostPerListedKey * count});
     range.begin = std::move(*page.next_key);
+    Duration queue_wait{};
     Result<RecordPage> part =
-        co_await list_records(pipeline_.maps, range, count, context.deadline, context.is_listing_partial);
+        co_await list_records(pipeline_.maps, range, count, context.deadline, context.is_listing_partial, &queue_wait);
+    window_.record_step(queue_wait, admitted_listings_.get_used_amount());
     if (!part.ok()) co_return part;
     was_empty = part->records.empty();
     if (part->records.size() > missing_count) {
@@ -108,7 +110,8 @@ Task<Result<ListPage>> ObjectLister::list_objects(Requester requester, ListRange
     }
     slots.push_back(std::move(*part));
   }
-  Result<TenantBudget::Grant> grant = co_await acquire_grant(admitted_listings_, context.tenant, context, 1);
+  Result<TenantBudget::Grant> grant =
+      co_await acquire_grant(admitted_listings_, context.tenant, context, window_.get_listing_amount());
   if (!grant.ok()) co_return grant.status();
   Result<RecordPage> page = RecordPage{};
   if (range.begin < range.end)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "server/gateway/object/listing_window.h"
 #include "server/gateway/stripe/pipeline.h"
 
 namespace tierq {
@@ -25,6 +26,7 @@ class ObjectLister {
   TenantBudget class_slots_;  // So each class has at most one round of listings in the queue of `tenant_slots_`.
   TenantBudget tenant_slots_;
   TenantBudget admitted_listings_;
+  ListingWindow window_;
 };
 
 }  // namespace tierq

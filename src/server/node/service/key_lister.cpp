@@ -5,8 +5,6 @@
 namespace tierq {
 namespace {
 
-// Bounds how long one request holds the event loop.
-constexpr std::size_t kMaxListedKeys = 1024;
 constexpr std::size_t kMaxListedBytes = 4 * kMiB;
 
 const Membership* find_voter(const NodeState& node, std::string_view key) {
@@ -21,25 +19,29 @@ bool is_in_first_quorum(const ClusterMap& map, const Membership& membership) {
              std::ranges::count_if(earlier_disks, [&](DiskId disk) { return map.is_disk_up(disk); }), kReadQuorum);
 }
 
-Result<RecordPage> read_page(const NodeState& node, const ListRecords& request) {
+Result<RecordPage> read_page(const NodeState& node, const ListRecords& request, std::optional<Bytes>* uncached_key) {
   const ListRange& range = request.range;
-  const std::size_t max_count = std::clamp<std::size_t>(request.max_count, 1, kMaxListedKeys);
   RecordPage page;
   std::size_t key_count = 0;
   std::size_t byte_count = 0;
   Status status;
   std::optional<Bytes> seek_key = range.begin;
+  Bytes position;  // The page is complete for the keys before it.
   const auto add_key = [&](std::string_view key) {
-    if (key_count++ == max_count || byte_count > kMaxListedBytes) {
+    if (key_count++ == request.max_count || byte_count > kMaxListedBytes) {
       page.next_key = Bytes(key);
       return false;
     }
+    position.assign(key).push_back('\0');
     const Membership* membership = find_voter(node, key);
     if (membership == nullptr || (request.is_quorum_only && !is_in_first_quorum(node.maps.get_map(), *membership)))
       return true;
     Result<Record> record = node.records.get_record(membership->membership_interval, key);
     status.Update(record.status());
-    if (!record.ok()) return false;
+    if (!record.ok()) {
+      position = key;
+      return false;
+    }
     if (const std::string_view prefix = range.find_common_prefix(key); record->exists && !prefix.empty()) {
       seek_key = get_prefix_end(Bytes(prefix));
       *record = {.version = record->version, .exists = true, .position = record->position};
@@ -49,8 +51,12 @@ Result<RecordPage> read_page(const NodeState& node, const ListRecords& request) 
     return !seek_key;
   };
   while (seek_key && status.ok()) {
-    const Bytes begin = *std::exchange(seek_key, std::nullopt);
+    const Bytes begin = position = *std::exchange(seek_key, std::nullopt);
     status.Update(node.records.scan_keys(begin, range.end, add_key));
+  }
+  if (uncached_key != nullptr && absl::IsUnavailable(status)) {
+    *uncached_key = page.next_key = std::move(position);
+    return page;
   }
   if (!status.ok()) return status;
   return page;
@@ -58,7 +64,8 @@ Result<RecordPage> read_page(const NodeState& node, const ListRecords& request) 
 
 }  // namespace
 
-Result<ListRecords::Reply> list_node_records(const NodeState& node, const ListRecords& request) {
+Result<ListRecords::Reply> list_node_records(const NodeState& node, const ListRecords& request,
+                                             std::optional<Bytes>* uncached_key) {
   const ClusterMap& map = node.maps.get_map();
   if (request.map_epoch != map.epoch) return absl::FailedPreconditionError("the map epochs differ");
   for (std::uint8_t index = 0; index < node.disks.get_disk_count(); ++index) {
@@ -66,7 +73,7 @@ Result<ListRecords::Reply> list_node_records(const NodeState& node, const ListRe
     if (node.disks.is_failed(index) && map.is_disk_up({node.config.id, index}))
       return absl::UnavailableError("a disk has failed");
   }
-  Result<RecordPage> page = read_page(node, request);
+  Result<RecordPage> page = read_page(node, request, uncached_key);
   if (!page.ok()) return page.status();
   const absl::btree_set<GroupId>& unsynced_groups = node.memberships.get_unsynced_groups();
   ListRecords::Reply reply{.page = std::move(*page),

@@ -3,7 +3,6 @@
 #include "control/placement/price.h"
 #include "runtime/storage_keys.h"
 #include "server/node/catch_up/substitute_tracker.h"
-#include "server/node/service/key_lister.h"
 #include "server/node/service/record_space.h"
 #include "storage/protocol/abandoned_write.h"
 #include "storage/protocol/moving_slot.h"
@@ -54,7 +53,7 @@ RecordService::RecordService(NodeState node, ShardService& shards, Collector& co
     });
   });
   server.register_handler<ListRecords>(
-      [this](const ListRecords& request, auto responder) { responder.send_result(list_node_records(node_, request)); });
+      [this](ListRecords request, auto responder) { listings_.add_listing(std::move(request), responder); });
 }
 
 void RecordService::serve_lookup(ReadRecord&& request, rpc::Responder<ReadRecord> responder, Duration queue_wait) {

@@ -3,6 +3,7 @@
 #include "control/client/tenant_table.h"
 #include "net/rpc/server.h"
 #include "server/node/node_state.h"
+#include "server/node/service/listing_queue.h"
 #include "server/node/service/lookup_queue.h"
 #include "server/node/service/shard_service.h"
 #include "server/node/service/version_allocations.h"
@@ -41,6 +42,7 @@ class RecordService {
   VersionAllocations claims_;
   const TenantTable& tenants_;
   LookupQueue spare_lookups_{node_.runtime};
+  ListingQueue listings_{node_};
 };
 
 }  // namespace tierq
