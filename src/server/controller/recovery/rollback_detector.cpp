@@ -14,9 +14,6 @@ namespace {
 // Every process repeats its request, so a suspicion that is dropped comes again.
 constexpr std::size_t kMaxSuspicionCount = 64;
 
-// A refused node that sends no heartbeat for this long has stopped.
-constexpr Duration kRefusalRetention = 3s;
-
 std::string describe_gap(std::string_view unit, const FeedCursor& cursor, const FeedHistory& history) {
   return cursor.version > history.version
              ? fmt::format("has seen {} {}, but the state ends at {}", unit, cursor.version, history.version)
@@ -38,6 +35,7 @@ void RollbackDetector::start_term(const MapManager& maps) {
   refused_slot_count_ = 0;
   stored_versions_.clear();
   node_addresses_.clear();
+  older_copies_.clear_entries();
 }
 
 Status RollbackDetector::admit_reader(const Reader& reader, bool is_leader, FeedCursor& cursor) {
@@ -76,25 +74,33 @@ Status RollbackDetector::check_node(const control::Heartbeat& heartbeat) {
   const StoreState& store = heartbeat.identity.store;
   const ClusterMap& map = state_.get_map();
   node_addresses_[id] = heartbeat.identity.address;
-  if (Status status = state_.check_no_rollback(); !status.ok()) return status;
   const StoredTenants stored =
       heartbeat.report.stored_tenants.value_or(StoredTenants{state_.get_tenant_feed().get_history().get_cursor()});
-  Claim claim{fmt::format("node {}", id),
-              heartbeat.map_cursor,
-              stored.cursor,
-              stored.max_tenant_id,
-              {heartbeat.report.prepared_incarnation_id, heartbeat.report.prepared_version}};
+  Claim claim{fmt::format("node {}", id), heartbeat.map_cursor, stored.cursor, stored.max_tenant_id};
+  if (heartbeat.report.prepared_incarnation_id != 0) {
+    claim.prepared = {heartbeat.report.prepared_incarnation_id, heartbeat.report.prepared_version};
+  } else {
+    claim.reserved_epoch = heartbeat.report.prepared_version;
+  }
   // A volume without a readable map has a cursor too, but its process starts from any map.
   if (store.map_cursor.term_id == 0 && !is_registered(map, heartbeat) && !find_evidence(claim))
     claim.map_cursor = store.map_cursor;
   const bool is_contained = !find_evidence(claim);
+  if (is_contained) older_copies_.record_heartbeat(heartbeat, maps_->get_reports());
+  if (Status status = state_.check_no_rollback(); !status.ok()) return status;
   const auto has_ended = [&](const auto& entry) {
     return (is_contained && entry.first == id) || entry.second.heartbeat_time < runtime_.now() - kRefusalRetention;
   };
   if (std::erase_if(refused_volumes_, has_ended) > 0) count_refused_slots();
   if (!is_contained) {
     confirming_nodes_.erase(id);
-    if (has_other_history(heartbeat)) return refuse_volume(heartbeat);
+    if (has_other_history(heartbeat)) {
+      if (const auto refused = refused_volumes_.find(id); refused != refused_volumes_.end()) {
+        refused->second = describe_refusal(heartbeat);
+        return absl::FailedPreconditionError(refused->second.reason);
+      }
+      claim.refusal.emplace(id, describe_refusal(heartbeat));
+    }
     add_suspicion(std::move(claim));
     return absl::UnavailableError("the node has seen a version that this controller lacks");
   }
@@ -119,7 +125,7 @@ bool RollbackDetector::has_other_history(const control::Heartbeat& heartbeat) co
          (!store.map_lineage.terms.empty() && has_gone_on_without(map, history, heartbeat.identity.id, store));
 }
 
-Status RollbackDetector::refuse_volume(const control::Heartbeat& heartbeat) {
+RollbackDetector::RefusedVolume RollbackDetector::describe_refusal(const control::Heartbeat& heartbeat) const {
   const NodeId id = heartbeat.identity.id;
   const FeedCursor& cursor = heartbeat.map_cursor;
   const FeedHistory& history = state_.get_map_feed().get_history();
@@ -144,9 +150,7 @@ Status RollbackDetector::refuse_volume(const control::Heartbeat& heartbeat) {
   }
   const bool is_replaced = has_other_store(state_.get_map(), id, store) ||
                            (id < state_.get_map().nodes.size() && state_.get_map().nodes[id].is_declared_lost);
-  const RefusedVolume volume{cursor, store.tenant_cursor, is_ancestor, is_replaced, reason, runtime_.now()};
-  if (refused_volumes_.insert_or_assign(id, volume).second) count_refused_slots();
-  return absl::FailedPreconditionError(reason);
+  return {cursor, store.tenant_cursor, is_ancestor, is_replaced, std::move(reason), runtime_.now()};
 }
 
 // A volume that an operator has declared lost casts no doubt on the state.
@@ -173,6 +177,8 @@ Status RollbackDetector::check_current() const {
 }
 
 std::optional<std::string> RollbackDetector::find_recovery_reason() const {
+  if (const auto processes = older_copies_.list_restored_processes(); !processes.empty())
+    return fmt::format("nodes {} hold older copies of their volumes", fmt::join(std::views::keys(processes), ", "));
   const auto is_counted = [&](NodeId node) { return is_dissenting(node); };
   const bool are_others_outnumbered =
       refused_volumes_.size() >= kMinSurvivorCount && confirming_nodes_.size() < kMinSurvivorCount;
@@ -184,7 +190,21 @@ std::optional<std::string> RollbackDetector::find_recovery_reason() const {
 bool RollbackDetector::is_late_member(NodeId node) const {
   const auto entry = refused_volumes_.find(node);
   return entry != refused_volumes_.end() && entry->second.is_ancestor && state_.check_no_rollback().ok() &&
-         check_confirmed().ok();
+         (check_confirmed().ok() || (entry->second.is_replaced && is_confirmed_with_lost_nodes()));
+}
+
+// A group with too few survivors of `recover --lost` has no majority without the nodes that were given up. They cannot
+// confirm the state alone, since the original's nodes are ancestors of a recovered copy too.
+bool RollbackDetector::is_confirmed_with_lost_nodes() const {
+  const ClusterMap& map = state_.get_map();
+  const auto is_confirming = [&](NodeId node) { return confirming_nodes_.contains(node); };
+  const auto agrees = [&](NodeId node) {
+    const auto entry = refused_volumes_.find(node);
+    return is_confirming(node) ||
+           (entry != refused_volumes_.end() && entry->second.is_ancestor && map.nodes[node].is_declared_lost);
+  };
+  return count_groups_with_quorum(map, kMinSurvivorCount, is_confirming) > 0 &&
+         count_groups_with_quorum(map, kGroupMajority, agrees) == map.groups.size();
 }
 
 Status RollbackDetector::check_adoptable(NodeId node) const {
@@ -265,11 +285,16 @@ void RollbackDetector::add_suspicion(Claim claim) {
   signal_.notify();
 }
 
-std::optional<std::string> RollbackDetector::find_evidence(const std::vector<Claim>& claims) const {
+std::optional<std::string> RollbackDetector::judge_claims(const std::vector<Claim>& claims) {
+  std::optional<std::string> first_evidence;
+  const std::size_t refused_count = refused_volumes_.size();
   for (const Claim& claim : claims) {
-    if (const auto evidence = find_evidence(claim)) return claim.process_name + " " + *evidence;
+    const std::optional<std::string> evidence = find_evidence(claim);
+    if (evidence && claim.refusal) refused_volumes_.insert(*claim.refusal);
+    if (evidence && !claim.refusal && !first_evidence) first_evidence = claim.process_name + " " + *evidence;
   }
-  return std::nullopt;
+  if (refused_volumes_.size() != refused_count) count_refused_slots();
+  return first_evidence;
 }
 
 std::optional<std::string> RollbackDetector::find_evidence(const Claim& claim) const {
@@ -282,6 +307,8 @@ std::optional<std::string> RollbackDetector::find_evidence(const Claim& claim) c
   }
   if (claim.map_cursor.precedes(claim.prepared) && !map.continues(claim.map_cursor, claim.prepared))
     return fmt::format("has prepared incarnation {:016x} for a recovery", claim.prepared.id);
+  if (claim.reserved_epoch > map.version)
+    return fmt::format("has reserved map epoch {} for a recovery", claim.reserved_epoch);
   if (!map.continues(claim.map_cursor, claim.prepared)) return describe_gap("map epoch", claim.map_cursor, map);
   if (!tenants.continues(claim.tenant_cursor, claim.prepared))
     return describe_gap("tenant table version", claim.tenant_cursor, tenants);
