@@ -46,7 +46,7 @@ def list_procedures(cluster: Cluster) -> dict[str, Callable[[], object]]:
         cluster.run_command("cluster", "restart", "node-1")
         cluster.run_command("node", "maintenance", "1", "--end")
 
-    return {"write": put_objects,
+    return {"start and write": put_objects,
             "list": list_objects,
             "back up": lambda: cluster.run_command("backup", cluster.directory / "backup"),
             "restart a node": restart_node,
@@ -70,7 +70,7 @@ def take_passes(cluster: Cluster, log_sizes: dict[str, int]) -> list[tuple[int, 
 
 def measure_procedures(cluster: Cluster, options: argparse.Namespace) -> None:
     log_sizes: dict[str, int] = {}
-    for name, run_procedure in {"start": lambda: None, **list_procedures(cluster)}.items():
+    for name, run_procedure in list_procedures(cluster).items():
         try:
             run_procedure()
         except subprocess.CalledProcessError:
