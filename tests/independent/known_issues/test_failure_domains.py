@@ -62,8 +62,7 @@ class FailureDomainTest(TmpfsTest):
 
         def list_failures():
             return self.client.list_failures("PUT", [f"/bucket/new/{index}" for index in range(60)], bytes(size),
-                                             {
-  "x-tierq-timeout-ms" : "3000"})
+                                             {"x-tierq-timeout-ms": "3000"})
 
         if not wait_until(lambda: not list_failures(), timeout):
             self.assert_no_failures(list_failures())
