@@ -65,17 +65,17 @@ class DiskArray {
   void rewrite_shard(std::uint8_t disk_index, ShardId id, const ShardView& shard, const IoTags& tags,
                      WriteCallback callback);
 
-  // As `ShardCatalog::scan_catalog`, but a damaged catalog fails the disk: its shards could be neither scrubbed nor
+  // As `ShardCatalog::read_catalog`, but a damaged catalog fails the disk: its shards could be neither scrubbed nor
   // collected.
-  Result<std::vector<CatalogEntry>> scan_catalog(std::uint8_t disk_index, const std::optional<ShardId>& previous,
-                                                 std::size_t max_count);
+  Task<Result<std::vector<CatalogEntry>>> scan_catalog(std::uint8_t disk_index, std::optional<ShardId> previous,
+                                                       std::size_t max_count);
 
-  // The same for `ShardCatalog::scan_log`.
-  Result<std::vector<ListedEntry>> scan_log(std::uint8_t disk_index, LogAddress begin, LogAddress end,
-                                            std::size_t max_count);
+  // The same for `ShardCatalog::read_log`.
+  Task<Result<std::vector<ListedEntry>>> scan_log(std::uint8_t disk_index, LogAddress begin, LogAddress end,
+                                                  std::size_t max_count);
 
-  // The same for all shards of `key`.
-  Result<std::vector<CatalogEntry>> list_shards(std::uint8_t disk_index, const Bytes& key);
+  // The same for `ShardCatalog::read_shards`.
+  Task<Result<std::vector<CatalogEntry>>> list_shards(std::uint8_t disk_index, Bytes key);
 
   // Returns true if a shard of `version` is being written. The change handler then runs when the write ends.
   bool watch_pending_write(Version version);
@@ -94,7 +94,8 @@ class DiskArray {
   // second.
   void run_maintenance();
 
-  // True if a disk that has failed by hanging completes I/O again, and none hangs now. It stays failed in this array.
+  // True if a disk that has failed by hanging passes its probes again, and none hangs now. It stays failed in this
+  // array.
   [[nodiscard]] bool has_recovered_disk() const;
 
   // Fails the disk, and ends its I/O without waiting for the device. Reads may still wait for the index.
@@ -141,6 +142,7 @@ class DiskArray {
     bool has_hung = false;
     bool is_probing = false;
     int failed_probe_count = 0;  // In a row.
+    int passed_probe_count = 0;  // In a row, since the disk hung.
     bool is_freeing_space = false;
     bool is_volume_full = false;
     std::size_t loading_count = 0;  // Reads that have left the scheduler and wait for the storage.
@@ -190,6 +192,7 @@ class DiskArray {
   void mark_repair_bottlenecks();
   void update_repair_ceiling(Disk& disk);
   void maintain_disk(std::uint8_t disk_index);
+  void start_probe(std::uint8_t disk_index);
   void finish_probe(std::uint8_t disk_index, const Status& status);
   void free_space(std::uint8_t disk_index);
   void finish_load(std::uint64_t load_id, const Result<ShardView>& shard);
