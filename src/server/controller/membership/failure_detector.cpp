@@ -9,6 +9,9 @@ constexpr Duration kMaxDownTimeout = 1s;
 // How long the nodes may take to find a new leader.
 constexpr Duration kMaxDiscoveryTime = 2s;
 
+// A node may have failed at the very end of a leader's gap, so it is out at most this part of `out_timeout` early.
+constexpr int kMaxGapDivisor = 4;
+
 // More simultaneous failures than this are more likely a switch or a pause than lost disks.
 std::size_t get_independent_failure_limit(std::size_t node_count) {
   return std::max<std::size_t>(2, node_count * 15 / 100);
@@ -55,7 +58,8 @@ void FailureDetector::record_heartbeat(NodeId node) { get_state(node) = {true, n
 void FailureDetector::start_grace_period(Duration gap) {
   grace_end_ = now_ + kMaxDiscoveryTime;
   for (NodeState& state : nodes_) {
-    if (state.is_separate_failure) state.uncounted_time += gap;
+    const Duration time = state.uncounted_time + gap;
+    state.uncounted_time = state.is_separate_failure ? time : std::min(time, out_timeout_ / kMaxGapDivisor);
   }
 }
 
@@ -79,13 +83,15 @@ void FailureDetector::advance_time(const ClusterMap& map, Duration elapsed) {
   const std::size_t limit = get_independent_failure_limit(node_count);
   if (!discovery_time_ && (unheard_count <= limit || now_ >= kMaxDiscoveryTime)) discovery_time_ = now_;
   is_mass_failure_ = silent_nodes.size() > limit;
-  // Nodes return from a mass failure one by one, and the last ones get a whole `out_timeout` to follow. A node that
-  // had been down for a `down_timeout_` before is no part of it, and its repair is not postponed.
+  // Nodes return from a mass failure one by one, so the last ones get as long again to follow, up to `out_timeout`. A
+  // node that had been down for a `down_timeout_` before is no part of it, and its repair is not postponed.
   for (const NodeId id : silent_nodes) {
     NodeState& state = nodes_[id];
-    if (state.out_timeout_start == state.silent_since && get_silence(state) >= 2 * down_timeout_)
-      state.is_separate_failure = true;
-    if (is_mass_failure_ && !state.is_separate_failure) state.out_timeout_start = now_;
+    if (!state.is_in_mass_failure && get_silence(state) >= 2 * down_timeout_) state.is_separate_failure = true;
+    if (!is_mass_failure_ || state.is_separate_failure) continue;
+    state.is_in_mass_failure = true;
+    const Duration return_time = std::min(now_ - state.silent_since, out_timeout_);
+    state.out_timeout_start = std::max(state.silent_since, now_ + return_time - out_timeout_ + state.uncounted_time);
   }
 }
 

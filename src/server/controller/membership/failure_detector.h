@@ -38,7 +38,7 @@ class FailureDetector {
   void record_heartbeat(NodeId node);
 
   // Keeps the nodes that are up in that state for as long as they may take to find this leader again. The leader has
-  // not counted `gap`. After that period, it counts towards the `out_timeout` of the nodes that had failed before.
+  // not counted `gap`. After that period, it counts towards the `out_timeout` of the nodes that are still silent.
   void start_grace_period(Duration gap);
 
   // Updates the results of the methods below.
@@ -56,7 +56,8 @@ class FailureDetector {
     Duration out_timeout_start{};
     Duration earlier_unheard_time{};
     bool is_separate_failure = false;
-    Duration uncounted_time{};  // The leader's gaps since the node's failure.
+    bool is_in_mass_failure = false;
+    Duration uncounted_time{};  // The leader's gaps since the node's last heartbeat.
   };
 
   NodeState& get_state(NodeId node);

@@ -31,5 +31,53 @@ TEST(FailureDetectorTest, APauseOfTheLeaderDoesNotPostponeTheRepairOfAnEarlierFa
   EXPECT_EQ(detector.compute_liveness(0, Liveness::kDown), Liveness::kOut);
 }
 
+// Twelve nodes, with the default `out_timeout` of 60 s.
+class MassFailureTest : public testing::Test {
+ protected:
+  MassFailureTest() {
+    map_.nodes.resize(12, {.address = "node", .up = true});
+    run_for(10s, 0);
+  }
+
+  // The first `silent_count` nodes send no heartbeats.
+  void run_for(Duration duration, NodeId silent_count) {
+    for (Duration time{}; time < duration; time += 250ms) {
+      detector_.advance_time(map_, 250ms);
+      for (NodeId node = silent_count; node < map_.nodes.size(); ++node) detector_.record_heartbeat(node);
+    }
+  }
+
+  void expect_out_after(Duration duration) {
+    run_for(duration - 500ms, 2);
+    EXPECT_EQ(detector_.compute_liveness(0, Liveness::kDown), Liveness::kDown);
+    run_for(500ms, 2);
+    EXPECT_EQ(detector_.compute_liveness(0, Liveness::kDown), Liveness::kOut);
+  }
+
+  ClusterMap map_;
+  FailureDetector detector_{{}};
+};
+
+TEST_F(MassFailureTest, AShortPauseOfAThirdNodePostponesNoRepair) {
+  run_for(5s, 3);
+  EXPECT_TRUE(detector_.is_mass_failure());
+  expect_out_after(55s);
+}
+
+TEST_F(MassFailureTest, TheLastNodesOfALongOneGetAWholeOutTimeout) {
+  run_for(100s, 3);
+  expect_out_after(60s);
+}
+
+TEST_F(MassFailureTest, AFailureDuringAShortPauseOfTheLeaderIsRepairedInTime) {
+  detector_.start_grace_period(5s);
+  expect_out_after(55s);
+}
+
+TEST_F(MassFailureTest, AFailureDuringALongPauseOfTheLeaderGetsMostOfTheOutTimeout) {
+  detector_.start_grace_period(10min);
+  expect_out_after(45s);
+}
+
 }  // namespace
 }  // namespace tierq
