@@ -1,5 +1,8 @@
 #include "scheduling/tierq_policy/sequencer_link.h"
 
+#include <algorithm>
+#include <optional>
+
 #include "net/rpc/call.h"
 
 namespace tierq {
@@ -24,6 +27,11 @@ constexpr int kRoundTripSmoothing = 8;
 // The interval of an idle gateway's reports. A member that answers pings but no report for this long is passed over.
 constexpr Duration kIdleInterval = 250ms;
 
+// So is a member that loses this part of the reports. It is trusted again once it answers this many probes in a row.
+constexpr double kMaxLossFraction = 0.75;
+constexpr int kLossSmoothing = 16;
+constexpr int kProbeCount = 8;
+
 }  // namespace
 
 SequencerLink::SequencerLink(share::GatewayId gateway, GroupId group, MapClient& maps, qos::ClientWindow& window,
@@ -35,7 +43,7 @@ SequencerLink::SequencerLink(share::GatewayId gateway, GroupId group, MapClient&
       hooks_(std::move(hooks)),
       client_(gateway, maps.get_map().disk_profile.get_unit_cost(), window),
       timer_(runtime_.get_timers(), [this] { send_report(); }) {
-  unanswered_times_.fill(kNever);
+  is_trusted_.fill(true);
   schedule_report();
 }
 
@@ -91,24 +99,43 @@ void SequencerLink::report_arrival(TenantId tenant, bool is_first_of_class) {
   schedule_report();
 }
 
-void SequencerLink::select_member(TimePoint now) {
+// The first responsive member that is trusted. If none is, all gateways still agree on the first responsive one.
+std::size_t SequencerLink::find_member(TimePoint now) {
   const bool should_probe = now >= probe_time_;
   if (should_probe) probe_time_ = now + get_silence_timeout();
-  std::size_t rank = 0;
-  for (; rank < kGroupSize; ++rank) {
+  std::optional<std::size_t> first_rank;
+  for (std::size_t rank = 0; rank < kGroupSize; ++rank) {
     if (!maps_.get_node_peer(get_member(rank)).check_responsive(get_silence_timeout())) continue;
-    if (now - (2 * kIdleInterval) < unanswered_times_[rank]) break;
+    if (is_trusted_[rank]) return rank;
+    first_rank = first_rank.value_or(rank);
     if (should_probe) tasks_.spawn(probe_member(rank));
   }
-  if (rank == kGroupSize) rank = 0;
-  unanswered_times_[rank] = std::min(unanswered_times_[rank], now);
-  if (std::exchange(sequencer_, get_member(rank)) != get_member(rank)) client_.start_session();
+  return first_rank.value_or(0);
+}
+
+void SequencerLink::select_member(TimePoint now) {
+  // The later members may lose as many reports, and gateways that spread over them would each fill a whole window.
+  if (is_trusted_[rank_] &&
+      (now - (2 * kIdleInterval) >= std::max(unanswered_time_, trust_time_) || loss_fraction_ > kMaxLossFraction))
+    std::fill(is_trusted_.begin() + static_cast<std::ptrdiff_t>(rank_), is_trusted_.end(), false);
+  const std::size_t rank = find_member(now);
+  if (rank != rank_ && unanswered_time_ != kNever && rank > rank_) is_trusted_[rank_] = false;
+  rank_ = rank;
+  if (std::exchange(sequencer_, get_member(rank)) == get_member(rank)) return;
+  trust_time_ = now;
+  loss_fraction_ = 0;
+  client_.start_session();
 }
 
 Task<> SequencerLink::probe_member(std::size_t rank) {
-  const auto reply = co_await rpc::call(maps_.get_node_peer(get_member(rank)), share::ReportFlows{.group = group_},
-                                        runtime_.now() + (2 * kIdleInterval));
-  if (reply.ok()) unanswered_times_[rank] = kNever;
+  for (int count = 0; count < kProbeCount && !is_trusted_[rank]; ++count) {
+    const auto reply = co_await rpc::call(maps_.get_node_peer(get_member(rank)), share::ReportFlows{.group = group_},
+                                          runtime_.now() + (2 * kIdleInterval));
+    if (!reply.ok()) co_return;
+  }
+  if (std::exchange(is_trusted_[rank], true) || rank != rank_) co_return;
+  trust_time_ = runtime_.now();
+  loss_fraction_ = 0;
 }
 
 void SequencerLink::send_report() {
@@ -134,14 +161,13 @@ Task<> SequencerLink::exchange_report(NodeId node, share::ReportFlows request) {
   const TimePoint send_time = runtime_.now();
   const Result<qos::SequencerReply> reply =
       co_await rpc::call(maps_.get_node_peer(node), std::move(request), send_time + (2 * kIdleInterval));
-  if (!reply.ok() || node != sequencer_) co_return;
+  if (node != sequencer_) co_return;
+  if (send_time >= trust_time_) loss_fraction_ += ((reply.ok() ? 0 : 1) - loss_fraction_) / kLossSmoothing;
+  if (!reply.ok()) co_return;
   const TimePoint now = runtime_.now();
   const Duration error = std::min(now - send_time, get_base_timeout() + (2 * round_trip_time_)) - round_trip_time_;
   round_trip_time_ += error / kRoundTripSmoothing;
   round_trip_deviation_ += (std::chrono::abs(error) - round_trip_deviation_) / kRoundTripSmoothing;
-  for (std::size_t rank = 0; rank < kGroupSize; ++rank) {
-    if (get_member(rank) == node) unanswered_times_[rank] = kNever;
-  }
   if (reply->is_session_known) unanswered_time_ = send_time < report_time_ ? now : kNever;
   client_.accept_reply(*reply, now);
   timer_expiry_ = kNever;

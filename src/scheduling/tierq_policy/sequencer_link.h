@@ -37,6 +37,7 @@ class SequencerLink {
   [[nodiscard]] Duration get_silence_timeout() const;
   [[nodiscard]] Duration get_max_interval() const;
   [[nodiscard]] NodeId get_member(std::size_t rank) const;
+  std::size_t find_member(TimePoint now);
   void select_member(TimePoint now);
   void send_report();
   Task<> exchange_report(NodeId node, share::ReportFlows request);
@@ -50,8 +51,10 @@ class SequencerLink {
   qos::SequencerClient client_;
   std::optional<NodeId> sequencer_;
 
-  // By rank: since when the member has left reports or probes unanswered, or `kNever`.
-  std::array<TimePoint, kGroupSize> unanswered_times_{};
+  std::size_t rank_ = 0;                       // Of `sequencer_`.
+  std::array<bool, kGroupSize> is_trusted_{};  // By rank. Whether the member is believed to answer reports.
+  TimePoint trust_time_;                       // When `sequencer_` was selected or trusted again.
+  double loss_fraction_ = 0;                   // The moving average over its reports since then.
 
   TimePoint unanswered_time_ = kNever;  // When the first report after the latest reply was sent.
   TimePoint report_time_ = TimePoint::min();
