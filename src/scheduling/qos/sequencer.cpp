@@ -148,10 +148,11 @@ std::optional<Cost> Sequencer::get_credit(TenantId tenant, TimePoint now) const 
   return Cost(std::llround(std::max(account.credit, 0.0)));
 }
 
-// An unheard client gets no grants. It may go on at its shares, so it keeps its part of the window.
+// An unheard client gets no grants, and holds no part of the window.
 void Sequencer::set_heard(Session& session, bool is_heard, TimePoint now) {
   if (std::exchange(session.is_heard, is_heard) == is_heard) return;
   heard_count_ = is_heard ? heard_count_ + 1 : heard_count_ - 1;
+  in_flight_ -= std::exchange(session.in_flight, 0);
   for (Flow* flow : session.flow_list) {
     flow->tenant->in_flight -= std::exchange(flow->report.in_flight, Cost{});
     if (flow->report.waiting_count == 0 && flow->granted_service.total == Cost{} && flow->classes.empty()) continue;
@@ -165,7 +166,6 @@ void Sequencer::set_heard(Session& session, bool is_heard, TimePoint now) {
 void Sequencer::close_session(Session& session, TimePoint now) {
   set_heard(session, false, now);
   set_resuming_count(session, 0);
-  in_flight_ -= std::exchange(session.in_flight, 0);
   for (Flow* flow : session.flow_list) {
     flow->tenant->waiting_price -= flow->report.mean_waiting_price * flow->report.waiting_count;
     add_waiting_count(*flow, -flow->report.waiting_count);
