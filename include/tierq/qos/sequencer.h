@@ -150,6 +150,7 @@ class Sequencer {
   void update_tenants(TimePoint now);
   void record_release(Tenant& tenant, Cost price) const;
   void record_idle_time(Tenant& tenant) const;
+  [[nodiscard]] bool is_window_overfull() const;
   [[nodiscard]] Duration get_lead_time() const;
   void find_short_window(Tenant& tenant) const;
   void find_expiring_request(Tenant& tenant) const;

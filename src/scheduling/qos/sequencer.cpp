@@ -441,7 +441,7 @@ void Sequencer::find_expiring_flow(Tenant& tenant) const {
     }
   }
   // A single request is left to `find_expiring_request`.
-  if (expiry == kNever || free_advance <= 0 || tenant.waiting_count <= 1) return;
+  if (expiry == kNever || free_advance <= 0 || tenant.waiting_count <= 1 || is_window_overfull()) return;
   tenant.expiring_time = expiry - (get_latency_allowance(unit_cost_) / 2);
   tenant.forced_time = std::min(tenant.forced_time, tenant.expiring_time);
 }
@@ -458,6 +458,8 @@ Sequencer::Flow& Sequencer::select_flow(Tenant& tenant) {
   tenant.queue.push_back(first);
   return *tenant.expiring_flow;
 }
+
+bool Sequencer::is_window_overfull() const { return in_flight_ >= meter_.get_window(cluster_.disk_count) * 3 / 2; }
 
 Duration Sequencer::get_lead_time() const {
   return std::min(2 * get_latency_allowance(unit_cost_), kPromiseWindow / 8);
@@ -484,7 +486,7 @@ void Sequencer::schedule_tenant(Tenant& tenant) {
 
   // A client asks although the tenant is under its reservation if its own part of the overdraft has run out. After a
   // stall, all tenants would spend their overdrafts on top of a full window.
-  if (is_backlogged && in_flight_ < meter_.get_window(cluster_.disk_count) * 3 / 2)
+  if (is_backlogged && !is_window_overfull())
     tenant.forced_time = std::min(tenant.forced_time, queue_.get_overdraft_time(tenant));
   queue_.set_backlogged(tenant, is_backlogged);
 }
