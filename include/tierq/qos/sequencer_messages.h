@@ -136,7 +136,7 @@ struct ClusterLoad {
   [[nodiscard]] Shedding plan_rates(double relative_speed) const {
     const double capacity = relative_speed * disk_count;
     return plan_shedding(reservations, lacks_filled_disks(reservations, capacity, filled_fraction)
-                                           ? capacity * filled_fraction * kMaxFilledLoad / kMaxReservedFraction
+                                           ? capacity * filled_fraction
                                            : capacity);
   }
 };
