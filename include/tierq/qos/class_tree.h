@@ -5,7 +5,7 @@
 #include <bitset>
 #include <optional>
 
-#include "tierq/qos/request.h"
+#include "tierq/qos/tags.h"
 
 namespace tierq::qos {
 
@@ -18,7 +18,7 @@ struct ClassConfig {
 
 struct ClassTreeConfig {
   // Repair gets at least `repair_floor` of every `floor_window` through which it has a request queued.
-  double repair_floor = 0.15;
+  double repair_floor = kDefaultRepairFloor;
   Duration floor_window = std::chrono::seconds(10);
 
   // Indexed by `IoClass`.

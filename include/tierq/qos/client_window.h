@@ -86,6 +86,9 @@ class ClientWindow {
   void record_receipt(Cost cost, const Receipt& receipt, Duration client_lateness, TimePoint now);
   void record_shared_write(Cost price) { shared_price_ += price; }
 
+  // As `ReceiptTotals::reconstruction_cost`.
+  void record_reconstruction(Cost cost) { receipts_.reconstruction_cost += to_double(cost); }
+
   [[nodiscard]] Cost get_in_flight() const { return in_flight_; }
   [[nodiscard]] Cost get_priority_price() const { return priority_price_; }  // A part of the cost in flight.
   [[nodiscard]] const Latency& get_latency() const { return latency_; }

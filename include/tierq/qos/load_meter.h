@@ -11,8 +11,9 @@ struct ReceiptTotals {
   double queue_length = 0;  // Each term is bounded, so that a few hot disks throttle nobody.
   double cost = 0;          // In nanoseconds, as are the next two.
   double service_time = 0;
-  double lateness = 0;     // Of the later of the two event loops that handled the I/O.
-  double shared_cost = 0;  // Of the writes that needed no I/O, because a concurrent one replaced them.
+  double lateness = 0;             // Of the later of the two event loops that handled the I/O.
+  double shared_cost = 0;          // Of the writes that needed no I/O, because a concurrent one replaced them.
+  double reconstruction_cost = 0;  // What reserved reads of ranges have taken beyond their prices.
 
   void add_receipt(Cost io_cost, const Receipt& receipt, Duration client_lateness);
 };
@@ -32,6 +33,9 @@ class LoadMeter {
   // Cost over service time. For busy disks that is their mean speed, however uneven they are.
   [[nodiscard]] double get_relative_speed() const { return relative_speed_; }
 
+  // The recent rate of `ReceiptTotals::reconstruction_cost`, in disks.
+  [[nodiscard]] double get_reconstruction_load() const { return reconstruction_load_; }
+
   [[nodiscard]] double get_mean_queue_length() const { return queue_length_; }
 
   // In nanoseconds of cost.
@@ -43,6 +47,7 @@ class LoadMeter {
   double unit_cost_;
   double io_cost_;
   double shared_cost_ = 0;  // Per I/O.
+  double reconstruction_load_ = 0;
   double in_flight_ = 0;
   double queue_length_ = 0;
   double drain_fraction_ = 0;

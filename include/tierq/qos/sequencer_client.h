@@ -224,7 +224,8 @@ class SequencerClient {
   std::uint64_t acknowledged_sequence_ = 0;
   bool is_silent_ = false;
   bool is_congested_ = true;
-  bool lacks_clients_ = false;  // As in the latest reply.
+  bool lacks_clients_ = false;  // As in the latest reply, like the next.
+  double reconstruction_load_ = 0;
 
   // Even with the empty disks. If only the filled ones are too few, the disks must not shed the rebalancing.
   bool is_overcommitted_ = false;

@@ -124,9 +124,9 @@ struct ClusterLoad {
   TierAmounts reservations{};  // In disks.
   double filled_fraction = 1;  // The part of `disk_count` that holds data.
 
-  // `relative_speed` is that of the disks.
-  [[nodiscard]] Shedding plan_rates(double relative_speed) const {
-    const double capacity = relative_speed * disk_count;
+  // `relative_speed` is that of the disks. `reconstruction_load` is in disks.
+  [[nodiscard]] Shedding plan_rates(double relative_speed, double reconstruction_load) const {
+    const double capacity = subtract_reconstruction(relative_speed * disk_count, reconstruction_load);
     return plan_shedding(reservations, lacks_filled_disks(reservations, capacity, filled_fraction)
                                            ? capacity * filled_fraction
                                            : capacity);
@@ -161,11 +161,16 @@ struct SequencerReply {
   Backlog backlog;
   std::optional<double> virtual_rate;  // Virtual time per nanosecond, if the window has lately been full.
   std::vector<FlowGrant> flows;
+<<<<<<< HEAD
+  bool lacks_clients = false;     // The sequencer grants only the shares of the clients that it hears.
+  float reconstruction_load = 0;  // As `LoadMeter::get_reconstruction_load`, of all clients.
+=======
   bool lacks_clients = false;  // The sequencer grants only the shares of the clients that it hears.
 
   // The client's waiting requests less the clients' mean. Added to equal parts of a bound, it leaves each client an
   // equal part of the free space.
   std::int32_t excess_waiting_count = 0;
+>>>>>>> main
 };
 
 // A client's demand for a tenant is the part of the reservation that it could use, in units of 1 / `kFullDemand`.

@@ -4,7 +4,7 @@
 #include <array>
 #include <numeric>
 
-#include "tierq/qos/units.h"
+#include "tierq/qos/tags.h"
 
 namespace tierq::qos {
 
@@ -32,6 +32,14 @@ inline Shedding plan_shedding(const TierAmounts& reservations, double capacity) 
     room -= reservations[tier];
   }
   return shedding;
+}
+
+// A range whose shard is missing takes six reads, but pays for one. `reconstruction_load` is that excess of the
+// reserved requests, in the unit of `capacity`. Returns the capacity for `plan_shedding`, which falls once the
+// reservations with their margin, the excess and repair's floor no longer fit.
+inline double subtract_reconstruction(double capacity, double reconstruction_load) {
+  const double room = ((1 - kDefaultRepairFloor) * capacity) - reconstruction_load;
+  return std::clamp(room / ((1 + kReservationMargin) * kMaxReservedFraction), 0.0, capacity);
 }
 
 // Disks that hold no data yet serve nothing, so only `filled_fraction` of `capacity` is usable. The reservations may

@@ -33,6 +33,9 @@ inline constexpr Duration kPromiseWindow = std::chrono::seconds(10);
 // A reservation is served this much faster, which covers the variation of latency between a window's two ends.
 inline constexpr double kReservationMargin = 0.03;
 
+// The part of a disk's time that pending repair gets at least.
+inline constexpr double kDefaultRepairFloor = 0.15;
+
 // It is also raised by this many of the tenant's largest requests per window.
 inline constexpr double kRoundingRequestCount = 0.5;
 

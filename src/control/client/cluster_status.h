@@ -23,7 +23,8 @@ inline constexpr std::array<std::string_view, 6> kSheddingOrder = {"scrub",  "re
 inline constexpr std::string_view kDiskTime = "disk_time";  // The reservations exceed `kMaxReservedFraction` of it.
 inline constexpr std::string_view kCpuTime = "cpu_time";    // Of gateways or of nodes.
 inline constexpr std::string_view kNetwork = "network";     // Between gateways and nodes.
-inline constexpr std::string_view kFilledDisks = "filled_disks";  // The time of the disks that hold the data.
+inline constexpr std::string_view kFilledDisks = "filled_disks";       // The time of the disks that hold the data.
+inline constexpr std::string_view kReconstruction = "reconstruction";  // The disk time that decoded ranges leave.
 
 struct SlowDisk {
   DiskId disk;

@@ -77,6 +77,8 @@ struct UsageReport {
   // Each is the lesser of its values at the two ends of the period, so that a pause does not count.
   Duration loop_lateness{};
   Duration round_trip_time{};  // To the slowest node that requests cannot avoid.
+
+  Cost reconstruction_cost{};  // What reserved reads of ranges have taken beyond their prices.
 };
 
 }  // namespace tierq

@@ -91,6 +91,7 @@ UsageMeter::TenantMeter& UsageMeter::get_tenant_meter(TenantId tenant) {
 UsageReport UsageMeter::take_report() {
   const TimePoint now = runtime_.now();
   UsageReport report{.duration = now - std::exchange(period_start_, now), .total = std::exchange(period_, {})};
+  report.reconstruction_cost = std::exchange(reconstruction_cost_, {});
   earlier_periods_.add_usage(report.total);
   for (std::unique_ptr<TenantMeter>& meter : tenants_) {
     TenantUsage usage = meter->usage;

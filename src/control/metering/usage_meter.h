@@ -62,6 +62,11 @@ class UsageMeter {
     void record_admission(const Status& status);
     void record_completion();
 
+    // As `UsageReport::reconstruction_cost`.
+    void record_reconstruction(Cost cost) {
+      if (meter_ != nullptr) meter_->reconstruction_cost_ += cost;
+    }
+
    private:
     void leave_queue();
 
@@ -103,6 +108,7 @@ class UsageMeter {
   Runtime& runtime_;
   TimePoint period_start_;
   GatewayUsage period_;
+  Cost reconstruction_cost_{};  // In this period.
   GatewayUsage earlier_periods_;
   std::vector<std::unique_ptr<TenantMeter>> tenants_;  // In order of creation, which is deterministic.
   absl::flat_hash_map<TenantId, TenantMeter*> index_;

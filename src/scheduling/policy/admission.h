@@ -32,6 +32,9 @@ class Ticket {
   // Reports that a concurrent request has done the I/O of this one, or has replaced its write.
   virtual void record_superseded() {}
 
+  // Reports that a range was decoded, which took `cost` more than reading its own shards.
+  virtual void record_reconstruction(Cost /*cost*/) {}
+
   // Replaces a price that was admitted with `is_price_estimated`. Called once, before any I/O but a prefetch.
   virtual void correct_price(Cost /*price*/, bool /*has_more_stripes*/) {}
 

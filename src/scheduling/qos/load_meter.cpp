@@ -19,6 +19,9 @@ constexpr Duration kMaxLateness = std::chrono::milliseconds(25);
 // Lateness may have a cause that less work does not cure, and loops with fewer I/Os than this lose their batching.
 constexpr double kMinLoopIoCount = 1024;
 
+// The load of reconstructions is an average over about this time.
+constexpr Duration kReconstructionSpan = std::chrono::seconds(1);
+
 }  // namespace
 
 void ReceiptTotals::add_receipt(Cost io_cost, const Receipt& receipt, Duration client_lateness) {
@@ -46,6 +49,9 @@ double LoadMeter::record_receipts(const ReceiptTotals& previous, const ReceiptTo
   add_sample(io_cost_, cost / count);
   add_sample(shared_cost_, std::max(0.0, current.shared_cost - previous.shared_cost) / count);
   const double elapsed = to_double(now - std::exchange(receipt_time_, now));
+  reconstruction_load_ =
+      (reconstruction_load_ * std::max(0.0, 1 - (elapsed / to_double(kReconstructionSpan)))) +
+      (std::max(0.0, current.reconstruction_cost - previous.reconstruction_cost) / to_double(kReconstructionSpan));
   if (interval_ == 0) interval_ = io_cost_ / disk_count;
   add_sample(interval_, std::min(elapsed, kMaxQueueLength * io_cost_) / count);
   add_sample(queue_length_, (current.queue_length - previous.queue_length) / count);

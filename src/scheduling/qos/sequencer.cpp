@@ -56,10 +56,11 @@ bool is_valid(const FlowReport& flow) {
 }
 
 bool is_valid(const SequencerReport& report) {
-  const auto& [count, drain_count, queue_length, cost, service_time, lateness, shared_cost] = report.receipts;
+  const auto& [count, drain_count, queue_length, cost, service_time, lateness, shared_cost, reconstruction_cost] =
+      report.receipts;
   const auto& [gold, silver, bronze] = report.cluster.reservations;
   return std::ranges::all_of(std::array{count, drain_count, queue_length, cost, service_time, lateness, shared_cost,
-                                        gold, silver, bronze, report.other_sequencers.weight},
+                                        reconstruction_cost, gold, silver, bronze, report.other_sequencers.weight},
                              [](double value) { return is_in_range(value); }) &&
          is_in_range(report.timeout) && is_in_range(report.in_flight) && report.cluster.disk_count > 0 &&
          report.cluster.sequencer_count > 0 && is_in_range(report.cluster.filled_fraction, 1) &&
@@ -185,7 +186,7 @@ void Sequencer::update_cluster(const SequencerReport& report, Session& session, 
     tenant_update_time_ = now;
   }
 
-  plan_.shedding = cluster_.plan_rates(meter_.get_relative_speed());
+  plan_.shedding = cluster_.plan_rates(meter_.get_relative_speed(), meter_.get_reconstruction_load());
   // A tenant saves its part of one window, so one that is not backlogged at every instant still gets its share.
   plan_.saved_per_weight =
       active_weight_ > 0 && !plan_.shedding.is_degraded() ? window / active_weight_ / cluster_.sequencer_count : 0;
@@ -633,7 +634,11 @@ SequencerReply Sequencer::make_reply(Session& session, const SequencerReport& re
                                    .next_virtual_time = queue_.get_next_virtual_time() + virtual_offset_},
                        .virtual_rate = virtual_rate_,
                        .lacks_clients = !owns_all_shares_,
+<<<<<<< HEAD
+                       .reconstruction_load = static_cast<float>(meter_.get_reconstruction_load())};
+=======
                        .excess_waiting_count = static_cast<std::int32_t>(session.waiting_count - mean_waiting_count)};
+>>>>>>> main
   reply.flows.reserve(session.pending.size());
   for (Flow* flow : session.pending) {
     if (flow->sent_sequence == 0) {

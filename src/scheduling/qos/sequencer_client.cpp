@@ -453,7 +453,8 @@ SequencerReport SequencerClient::make_report(TimePoint now) {
   }
   const ClusterLoad& cluster = window_.cluster;
   const double relative_speed = window_.get_meter().get_relative_speed();
-  fallback_.set_plan({.shedding = cluster.plan_rates(relative_speed), .guarantees_rounding = true});
+  fallback_.set_plan(
+      {.shedding = cluster.plan_rates(relative_speed, reconstruction_load_), .guarantees_rounding = true});
   is_overcommitted_ = plan_shedding(cluster.reservations, relative_speed * cluster.disk_count).is_degraded();
   has_unreported_arrival_ = false;
   if (!is_silent_) window_.suspend_blocked_operations(silence_end_, now);
@@ -530,6 +531,7 @@ void SequencerClient::accept_reply(const SequencerReply& reply, TimePoint now) {
     flow->is_policy_known = flow->is_policy_known || !flow->is_changed;
     return !flow->is_changed;
   });
+  reconstruction_load_ = reply.reconstruction_load > 0 ? reply.reconstruction_load : 0;
   lacks_clients_ = reply.lacks_clients;
   if (!lacks_clients_) clear_active_shares(now);
   for (const FlowGrant& grant : reply.flows) accept_grant(grant, now);

@@ -94,6 +94,12 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
 
   void record_superseded() override { admission_.window_.record_shared_write(price); }
 
+  void record_reconstruction(Cost cost) override {
+    if (!is_reserved()) return;
+    admission_.window_.record_reconstruction(cost);
+    probe.record_reconstruction(cost);
+  }
+
   void correct_price(Cost true_price, bool is_transfer) override {
     has_more_stripes = is_transfer;
     if (const auto entry = admission_.tenants_.find(tenant); entry != admission_.tenants_.end()) {

@@ -42,6 +42,8 @@ Health assess_health(const ClusterStatus& status) {
     if (std::ranges::count(status.scarce_resources, kNetwork) > 0) excess = "what the network can serve in time";
     if (std::ranges::count(status.scarce_resources, kFilledDisks) > 0)
       excess = "what the disks can serve until the new ones hold their data";
+    if (std::ranges::count(status.scarce_resources, kReconstruction) > 0)
+      excess = "what the disks can serve while ranges are decoded from other shards";
     if (std::ranges::count(status.scarce_resources, kCpuTime) > 0)
       excess = "what the CPUs of the gateways or nodes can serve";
     problems.push_back(fmt::format("reservations exceed {}, shedding {}", excess, fmt::join(status.shedding, ", ")));

@@ -447,6 +447,9 @@ Task<Result<Bytes>> ShardReader::read_slice(StripeRef stripe, ByteRange slice, S
     if (layout.is_small()) co_return trim_to_slice(std::move(shards).take_any_shard().data, slice);
     if (is_partial) {
       if (std::optional<Bytes> data = join_slice(shards.get_views(), span, slice)) co_return std::move(*data);
+      const Cost cost = maps_.get_map().disk_profile.get_io_cost(layout.get_modeled_shard_size(stripe.stripe));
+      if (context.ticket != nullptr)
+        context.ticket->record_reconstruction(cost * static_cast<int>(layout.get_required_shard_count() - span.count));
     }
     Result<Bytes> data = std::move(shards).take_stripe(code_, layout.get_stripe_size(stripe.stripe));
     if (data.ok()) co_return trim_to_slice(std::move(*data), slice);

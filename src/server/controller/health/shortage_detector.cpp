@@ -58,6 +58,7 @@ Duration ShortageDetector::get_round_trip_bound() const {
 // A round trip waits for two event loops.
 void ShortageDetector::record_report(const UsageReport& report, TimePoint now) {
   cpu_.record_tiers(report.cpu_shed_tier_count, now);
+  reconstruction_cost_ += report.reconstruction_cost;
   const TimePoint expiry = now + (report.duration * 3 / 2);
   if (2 * report.loop_lateness >= get_round_trip_bound()) cpu_.cause_expiry = expiry;
   if (report.round_trip_time >= get_round_trip_bound()) network_.cause_expiry = expiry;
@@ -101,6 +102,14 @@ std::size_t ShortageDetector::count_unserved_tiers(const UsageTable& usage, doub
   return count;
 }
 
+void ShortageDetector::sample_reconstruction(double capacity, TimePoint now) {
+  const double load = to_io_units(state_.get_map().disk_profile, std::exchange(reconstruction_cost_, {})) /
+                      to_seconds(std::max(now - std::exchange(sample_time_, now), kSampleInterval));
+  const double usable_capacity = qos::subtract_reconstruction(capacity, load);
+  if (usable_capacity < capacity && qos::plan_shedding(state_.get_tier_reservations(), usable_capacity).is_degraded())
+    reconstruction_.cause_expiry = now + kRecoveryDelay;
+}
+
 // Late event loops lengthen the round trips too, so they are the first cause.
 void ShortageDetector::take_sample(const UsageTable& usage, double capacity, TimePoint now) {
   const bool were_nodes_late = std::exchange(were_nodes_late_, are_nodes_late());
@@ -109,13 +118,16 @@ void ShortageDetector::take_sample(const UsageTable& usage, double capacity, Tim
   if (std::exchange(filled_epoch_, map.epoch) != map.epoch) filled_fraction_ = compute_filled_fraction(map);
   const bool lacks_disks = qos::lacks_filled_disks(state_.get_tier_reservations(), capacity, filled_fraction_);
   const std::size_t earlier_count = std::exchange(unfilled_tier_count_, 0);
-  if (!lacks_cpu && !lacks_disks && now >= network_.cause_expiry) {
+  sample_reconstruction(capacity, now);
+  const bool has_reconstruction = now < reconstruction_.cause_expiry;
+  if (!lacks_cpu && !lacks_disks && !has_reconstruction && now >= network_.cause_expiry) {
     surpluses_.clear();
     return;
   }
   const std::size_t tier_count = count_unserved_tiers(usage, capacity, now);
   if (lacks_cpu || !lacks_disks) {
-    (lacks_cpu ? cpu_ : network_).record_tiers(tier_count, now);
+    Shortage& other = has_reconstruction ? reconstruction_ : network_;
+    (lacks_cpu ? cpu_ : other).record_tiers(tier_count, now);
     return;
   }
   // Disks stay empty for hours, in which a tenant's start or an outage must not count as their effect.
@@ -127,7 +139,7 @@ void ShortageDetector::take_sample(const UsageTable& usage, double capacity, Tim
 }
 
 void ShortageDetector::describe_shortages(ClusterStatus& status, TimePoint now) const {
-  for (const Shortage* shortage : {&cpu_, &filled_disks_, &network_}) {
+  for (const Shortage* shortage : {&cpu_, &filled_disks_, &reconstruction_, &network_}) {
     const auto tier_count =
         std::ranges::count_if(shortage->tier_expiries, [&](TimePoint expiry) { return now < expiry; });
     if (tier_count == 0) continue;

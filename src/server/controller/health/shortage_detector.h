@@ -7,9 +7,9 @@
 
 namespace tierq {
 
-// Finds the tiers whose reservations go unserved for lack of CPU time, for a slow network or because disks are still
-// empty. That takes both a cause, such as a delay that matters beside the latency allowance, and a tenant that gets
-// less than it is owed.
+// Finds the tiers whose reservations go unserved for lack of CPU time, for a slow network, because disks are still
+// empty or because ranges are decoded. That takes both a cause, such as a delay that matters beside the latency
+// allowance, and a tenant that gets less than it is owed.
 class ShortageDetector {
  public:
   ShortageDetector(const ControlState& state, const ReportTable& reports) : state_(state), reports_(reports) {}
@@ -34,6 +34,7 @@ class ShortageDetector {
 
   [[nodiscard]] Duration get_round_trip_bound() const;
   [[nodiscard]] bool are_nodes_late() const;
+  void sample_reconstruction(double capacity, TimePoint now);
   [[nodiscard]] std::size_t count_unserved_tiers(const UsageTable& usage, double capacity, TimePoint now);
 
   const ControlState& state_;
@@ -43,6 +44,9 @@ class ShortageDetector {
   Shortage cpu_{kCpuTime};
   Shortage filled_disks_{kFilledDisks};
   Shortage network_{kNetwork};
+  Shortage reconstruction_{kReconstruction};
+  Cost reconstruction_cost_{};  // Since `sample_time_`.
+  TimePoint sample_time_;
 
   // For each active tenant, the last sample in whose window it reached its reserved rate.
   absl::flat_hash_map<TenantId, TimePoint> full_rate_times_;
