@@ -24,6 +24,11 @@ constexpr std::string_view kContinueResponse = "HTTP/1.1 100 Continue\r\n\r\n";
 // Older clients in Go accept five interim responses in all.
 constexpr int kMaxContinueRepetitionCount = 4;
 
+// The AWS command line and boto3 skip any number of them, and would time out without.
+bool names_botocore(const Field& field) {
+  return field.name == "user-agent" && to_lower_case(field.value).find("botocore") != std::string::npos;
+}
+
 class ClientConnection final : public Exchange {
  public:
   ClientConnection(Runtime& runtime, ConnectionState& state) : runtime_(runtime), state_(state), stream_(state.stream) {
@@ -67,6 +72,12 @@ class ClientConnection final : public Exchange {
     return state_.entry.set_active(tenant);
   }
 
+  void start_interim_responses() override {
+    if (!parser_->accepts_chunks()) return;  // HTTP/1.0 has neither.
+    repetition_count_ = 0;
+    interim_timer_.start_at(runtime_.now() + state_.interim_interval);
+  }
+
   void enable_cancellation() override {
     is_cancellable_ = true;
     cancel_if_gone();
@@ -79,8 +90,7 @@ class ClientConnection final : public Exchange {
     is_reading_body_ = true;
     if (std::exchange(continue_pending_, false)) {
       if (Status status = co_await stream_.write_all(kContinueResponse); !status.ok()) result = status;
-      repetition_count_ = 0;
-      interim_timer_.start_at(runtime_.now() + state_.interim_interval);
+      start_interim_responses();
     }
     if (result.ok() && request_.chunked) {
       result = co_await read_chunked_body(buffer);
@@ -154,7 +164,8 @@ class ClientConnection final : public Exchange {
       interim_timer_.start_at(runtime_.now() + (state_.interim_interval / 10));
     } else if (!stream_.try_write_all(kContinueResponse)) {
       state_.cancellation.request_cancel();
-    } else if (++repetition_count_ < kMaxContinueRepetitionCount) {
+    } else if (++repetition_count_ < kMaxContinueRepetitionCount ||
+               std::ranges::any_of(request_.fields, names_botocore)) {
       interim_timer_.start_at(runtime_.now() + state_.interim_interval);
     }
   }

@@ -72,6 +72,9 @@ class Exchange {
   // After `set_tenant`: charges the connection's CPU time to `account` instead of the tenant.
   virtual void set_cpu_account(TenantId /*account*/) {}
 
+  // Keeps the client from timing out until the response's head. Call once the request's body has been read.
+  virtual void start_interim_responses() {}
+
   // From now on, the handler's task is cancelled when the client ends its stream.
   virtual void enable_cancellation() {}
 

@@ -57,7 +57,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"GET", kBucket, "cors", "", get_bucket_cors},
     {"DELETE", kBucket, "cors", "", delete_bucket_cors},
     {"PUT", kBucket, "lifecycle", "", put_bucket_lifecycle},
-    {"GET", kBucket, "lifecycle", "", get_bucket_lifecycle},
+    {"GET", kBucket, "lifecycle", "withUpdatedAt", get_bucket_lifecycle},
     {"DELETE", kBucket, "lifecycle", "", delete_bucket_lifecycle},
     {"PUT", kBucket, "acl", "", put_bucket_acl},
     {"DELETE", kBucket, "encryption ownershipControls policy publicAccessBlock replication website", "",

@@ -16,6 +16,9 @@ inline constexpr std::size_t kMaxKeySize = 2 * kKiB;
 inline constexpr std::size_t kMaxStoredKeySize = sizeof(TenantId) + kMaxKeySize;  // A gateway prefixes the tenant id.
 inline constexpr std::size_t kMaxMetadataSize = 16 * kKiB;
 
+// The proposal of a conditional write holds the whole record, and the history of the key's latest ones.
+inline constexpr std::size_t kMaxProposalSize = kMaxMetadataSize + (8 * kKiB);
+
 // Identifies a write of one key, and orders the plain ones. The default value stands for "never written".
 struct Version {
   Epoch epoch = 0;  // The map epoch in which the write started.

@@ -39,7 +39,6 @@ class S3Test(TmpfsTest):
         self.assertTrue(wait_until(lambda: self.client.send_request("HEAD", path).status == 404, timeout, 1),
                         f"{path} exists {timeout} s after its rule was stored")
 
-    @expect_failure
     def test_the_largest_lifecycle_rules_can_be_stored_repeatedly(self):
         client = self.start_client()
 
@@ -55,7 +54,6 @@ class S3Test(TmpfsTest):
             self.assert_expires("/bucket/expired/key")
             time.sleep(2)
 
-    @expect_failure
     def test_the_tags_of_the_largest_record_can_be_changed_repeatedly(self):
         fields = {f"x-amz-meta-{index:02x}": "v" for index in range(240)} | {"content-disposition": "x" * 4800}
         bodies = [format_tags({f"{key:k<128}": f"{index:v<256}" for key in range(10)}) for index in range(40)]
@@ -64,14 +62,12 @@ class S3Test(TmpfsTest):
         for body in bodies[1:]:
             self.assert_put_succeeds("/bucket/key?tagging", body)
 
-    @expect_failure
     def test_the_tags_of_a_large_object_change_within_the_clients_timeout(self):
         self.start_client().put_object("key", os.urandom(150 * MIB))
         self.cluster.run_command("tenant", "set", "tenant", "--limit", 50)
         time.sleep(2)
         self.assert_put_succeeds("/bucket/key?tagging", format_tags({"state": "keep"}))
 
-    @expect_failure
     def test_tags_change_beside_writers_of_their_key(self):
         client = self.start_client(gateway_count=2)
         client.require_success("PUT", "/bucket/key", b"data", gateway=1)
@@ -79,7 +75,6 @@ class S3Test(TmpfsTest):
         for index in range(6):
             self.assert_put_succeeds("/bucket/key?tagging", format_tags({"index": index}), gateway=1)
 
-    @expect_failure
     def test_the_first_pass_starts_after_concurrent_writes_of_the_rules(self):
         client = self.start_client()
         for bucket in (buckets := [f"/bucket-{index}" for index in range(5)]):
@@ -91,7 +86,6 @@ class S3Test(TmpfsTest):
         for bucket in buckets:
             self.assert_expires(f"{bucket}/key")
 
-    @expect_failure
     def test_the_first_pass_starts_beside_the_pass_of_another_bucket(self):
         client = self.start_client()
         client.put_objects("/bucket/", 2400, 0)
@@ -103,7 +97,6 @@ class S3Test(TmpfsTest):
             client.require_success("PUT", f"{bucket}?lifecycle", format_rules(("", PAST_DATE)))
         self.assert_expires("/small/key", 60)
 
-    @expect_failure
     def test_an_empty_filter_may_contain_whitespace(self):
         self.start_client().require_success("PUT", "/bucket?lifecycle", format_rules(("", "<Days>1</Days>")))
         self.assert_put_succeeds("/bucket?lifecycle", format_rules(("\n    ", "<Days>1</Days>")))

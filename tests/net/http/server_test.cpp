@@ -35,6 +35,7 @@ class EchoHandler final : public Handler {
     std::string text(exchange.get_request().target);
     arrival_time = exchange.get_arrival_time();
     for (const Field& field : exchange.get_request().fields) {
+      if (field.name == "interim") exchange.start_interim_responses();
       if (field.name != "tenant") continue;
       exchange.enable_cancellation();
       if (!exchange.set_tenant(std::stoul(std::string(field.value))).ok()) text = "/busy";
@@ -150,6 +151,16 @@ TEST_F(HttpServerTest, RepeatsContinueFourTimesWhileItDelaysARequest) {
   runtime.run_task(sleep_for(runtime, 20ms));
   handler.is_blocking = false;
   EXPECT_THAT(receive_text(*client, "/delaydata"), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(HttpServerTest, SendsBotocoreAnyNumberOfInterimResponses) {
+  start_server({.interim_interval = 1ms});
+  const auto client = send_text("PUT /delay HTTP/1.1\r\nUser-Agent: Boto3/1.34 Botocore/1.34\r\nInterim: 1\r\n\r\n");
+  std::string expected;
+  for (int count = 0; count < 20; ++count) expected += "HTTP/1.1 100 Continue\r\n\r\n";
+  EXPECT_THAT(receive_text(*client, expected), StartsWith(expected));
+  handler.is_blocking = false;
+  EXPECT_THAT(receive_text(*client, "/delay"), HasSubstr("HTTP/1.1 200"));
 }
 
 TEST_F(HttpServerTest, SendsABodyOfUnknownLengthInChunksIfTheClientKnowsThem) {

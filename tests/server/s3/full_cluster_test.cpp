@@ -64,6 +64,17 @@ TEST_F(FullClusterTest, AbortingAnUploadThatCouldNotBeCompletedFreesItsSpace) {
   expect_free_space_within_minutes();
 }
 
+TEST_F(FullClusterTest, AnAbortNeedsNoSpaceForANewRecord) {
+  const Upload upload = upload_parts();
+  fill_cluster(config_.node.min_free_bytes / 4);
+  EXPECT_EQ(run_call({"PUT", "/bucket/empty"}).status, 507);
+  EXPECT_EQ(run_call({"DELETE", upload.target}).get_outcome(), "204");
+  EXPECT_EQ(complete_upload(upload).get_outcome(), "NoSuchUpload");
+  cluster_->get_simulator().run_for(4min);
+  for (NodeId node = 0; node < kGroupSize; ++node)
+    EXPECT_LT(cluster_->get_node_disk(node).get_used_bytes(), 64 * kKiB) << node;
+}
+
 class FullGroupTest : public FullClusterTest {
  protected:
   FullGroupTest() { node_count_ = 12; }

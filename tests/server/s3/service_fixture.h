@@ -37,6 +37,7 @@ struct Reply {
   std::uint64_t content_length = 0;
   bool read_request_body = false;
   bool is_cancellable = false;
+  bool has_interim_responses = false;
   TimePoint head_time;
 };
 

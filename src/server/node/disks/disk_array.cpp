@@ -27,7 +27,7 @@ constexpr std::size_t kSparePercentage = 75;
 constexpr std::size_t kMaxReadersPerIo = 256;
 
 // A shard this small takes no more space than a tombstone, and DeleteBucket has to write one. A full node accepts it
-// as long as it accepts new records.
+// as long as it accepts new records. It always accepts an empty one, which the abort of an upload has to write.
 constexpr std::uint64_t kMaxMarkSize = 1;
 
 // The reserve of the default `min_free_bytes`. A larger value refuses shards earlier, but no more records or marks.
@@ -301,7 +301,7 @@ void DiskArray::restore_suspect_shard(std::uint8_t disk_index, const ShardId& id
 void DiskArray::write_shard(std::uint8_t disk_index, ShardId id, std::string_view data, const ShardChecksums& checksums,
                             const IoTags& tags, WriteCallback callback) {
   const auto lacks_space = [&](std::uint8_t index) {
-    return is_full(index) &&
+    return tags.modeled_size > 0 && is_full(index) &&
            (tags.modeled_size > kMaxMarkSize ||
             std::min(storage_.get_free_bytes(), get_shards(index).get_free_bytes()) < get_reserve_bytes());
   };

@@ -5,6 +5,7 @@
 #include "server/node/catch_up/substitute_tracker.h"
 #include "server/node/service/record_space.h"
 #include "storage/protocol/abandoned_write.h"
+#include "storage/protocol/consensus_key.h"
 #include "storage/protocol/moving_slot.h"
 
 namespace tierq {
@@ -194,8 +195,9 @@ Status RecordService::read_record(const ReadRecord& request, const KeyLocation& 
 Status RecordService::check_committable(const CommitRecord& request, Version latest) const {
   const ClusterMap& map = node_.maps.get_map();
   const Record& record = request.record;
-  if (request.key.size() > kMaxStoredKeySize || record.metadata.size() > kMaxMetadataSize ||
-      !record.layout.is_valid()) {
+  const bool is_too_large = record.metadata.size() > kMaxMetadataSize &&
+                            (record.metadata.size() > kMaxProposalSize || !is_consensus_record(request.key, record));
+  if (request.key.size() > kMaxStoredKeySize || is_too_large || !record.layout.is_valid()) {
     return absl::InvalidArgumentError("the key, metadata or layout of the record exceeds its limit");
   }
   if (!request.is_write_back && record.version != latest && record.version.epoch < map.min_write_epoch) {

@@ -44,7 +44,9 @@ constexpr absl::CivilDay kLastDay(9999, 12, 31);
 
 Status parse_date(std::string_view text, std::optional<Duration>& date) {
   absl::Time time;
-  if (absl::ParseTime(absl::RFC3339_full, std::string(text), &time, nullptr)) {
+  // s3cmd sends a date without a time.
+  const char* format = text.find('T') == std::string_view::npos ? "%E4Y-%m-%d" : absl::RFC3339_full;
+  if (absl::ParseTime(format, std::string(text), &time, nullptr)) {
     const absl::CivilDay day = absl::ToCivilDay(time, absl::UTCTimeZone());
     if (day >= kFirstDay && day <= kLastDay && time == absl::FromCivil(day, absl::UTCTimeZone())) {
       const std::chrono::days day_count(day - kFirstDay);

@@ -28,19 +28,31 @@ constexpr int kMaxClockRate = 2;
 // Stops with kAlreadyExists once the rules' key has another version, or their bucket is deleted.
 class LifecycleRunner::Pass {
  public:
-  Pass(LifecycleRunner& runner, TenantStore& store, ConfigurationId id, Lifecycle lifecycle, Version version)
-      : runner_(runner), store_(store), id_(std::move(id)), lifecycle_(std::move(lifecycle)), version_(version) {}
+  Pass(LifecycleRunner& runner, TenantId tenant, ConfigurationId id, Lifecycle lifecycle, Version version)
+      : runner_(runner),
+        store_(runner.runtime_, runner.objects_, tenant),
+        id_(std::move(id)),
+        lifecycle_(std::move(lifecycle)),
+        version_(version) {
+    store_.set_must_wait();
+  }
 
-  Task<Status> run_steps(LifecycleCursor cursor) {
-    Status status = co_await store_cursor(cursor);
-    while (status.ok() && cursor.step < 2 * lifecycle_.rules.size()) {
+  // Runs until a page has a successor, so that the tenant's other buckets get their turn. Yields whether the pass goes
+  // on.
+  Task<Result<bool>> run_turn() {
+    LifecycleCursor cursor = lifecycle_.cursor.value_or(LifecycleCursor());
+    Status status;
+    if (!std::exchange(is_claimed_, true)) status = co_await store_cursor(cursor);
+    for (; status.ok() && cursor.step < 2 * lifecycle_.rules.size(); cursor = {cursor.step + 1}) {
       const Result<std::optional<Bytes>> next_key = co_await visit_page_with_retries(cursor);
       if (!next_key.ok()) co_return next_key.status();
-      cursor = next_key->has_value() ? LifecycleCursor{cursor.step, **next_key} : LifecycleCursor{cursor.step + 1};
-      if (next_key->has_value()) status = co_await store_cursor(cursor);
+      if (!next_key->has_value()) continue;
+      status = co_await store_cursor(LifecycleCursor{cursor.step, **next_key});
+      co_return status.ok() ? Result<bool>(true) : status;
     }
     if (status.ok()) status = co_await batch_.close_key();
-    co_return status.ok() ? co_await store_cursor(std::nullopt) : status;
+    if (status.ok()) status = co_await store_cursor(std::nullopt);
+    co_return status.ok() ? Result<bool>(false) : status;
   }
 
  private:
@@ -97,8 +109,9 @@ class LifecycleRunner::Pass {
     std::erase_if(page->objects, [&](const KeyedRecord& entry) {
       return !(has_uploads ? is_upload_expired(rule, entry.record) : is_object_expired(rule, entry.record));
     });
-    if (Status status = co_await expire_entries(page->objects); !status.ok()) co_return status;
-    co_return std::move(page->next_key);
+    std::span<const KeyedRecord> entries = page->objects;
+    if (Status status = co_await expire_entries(entries); !status.ok()) co_return status;
+    co_return entries.empty() ? std::move(page->next_key) : entries.front().key;
   }
 
   [[nodiscard]] bool is_object_expired(const LifecycleRule& rule, const Record& record) const {
@@ -111,21 +124,24 @@ class LifecycleRunner::Pass {
     return upload.ok() && rule.is_upload_expired(upload->creation_time, lifecycle_.rule_time);
   }
 
-  Task<Status> expire_entries(std::span<const KeyedRecord> entries) {
+  // Removes them from the span. It leaves the rest of them while new rules wait, because a page can take minutes.
+  Task<Status> expire_entries(std::span<const KeyedRecord>& entries) {
     Status status;
     while (status.ok() && !entries.empty()) {
       status = co_await batch_.claim_key();
       if (status.ok()) status = co_await check_rules_current();
       if (status.ok()) status = co_await batch_.expire_entries(entries, [this] { return check_abort(); });
+      if (!runner_.tenants_.at(store_.get_tenant()).new_rule_keys.empty()) break;
     }
     co_return status;
   }
 
   LifecycleRunner& runner_;
-  TenantStore& store_;
+  TenantStore store_;
   ConfigurationId id_;
   Lifecycle lifecycle_;
   Version version_;
+  bool is_claimed_ = false;
   ExpiryBatch batch_{store_, runner_.buckets_, runner_.collector_, id_};
 };
 
@@ -141,8 +157,12 @@ LifecycleRunner::LifecycleRunner(Runtime& runtime, ObjectService& objects, Bucke
   tasks_.spawn(schedule_listings());
 }
 
+// Concurrent writes of the rules finish in any order, and the highest version stays.
 void LifecycleRunner::schedule_pass(TenantId tenant, const Bytes& key, Version version) {
-  start_tenant(tenant).observations[key].own_version = version;
+  TenantState& state = start_tenant(tenant);
+  state.new_rule_keys.insert(key);
+  Version& own_version = state.observations[key].own_version;
+  own_version = std::max(own_version, version);
 }
 
 LifecycleRunner::TenantState& LifecycleRunner::start_tenant(TenantId tenant) {
@@ -180,20 +200,35 @@ Task<> LifecycleRunner::run_tenant(TenantId tenant, TenantState& state) {
       runtime_.get_logger().warn("applying the lifecycle rules of tenant {} failed: {}", tenant, status.ToString());
     return is_obsolete;
   };
+  TimePoint poll_time = runtime_.now() + kPollInterval;
+  bool has_work = false;
   do {
-    co_await state.changed.wait_until(runtime_.now() + kPollInterval);
+    const bool is_changed =
+        co_await state.changed.wait_until(std::exchange(has_work, false) ? runtime_.now() : poll_time);
+    const bool is_poll = is_changed || runtime_.now() >= poll_time;
     TenantStore store(runtime_, objects_, tenant);
     store.set_must_wait();
-    if (state.needs_listing) {
+    if (is_poll && state.needs_listing) {
       const Status status = co_await list_configurations(store, state);
       state.needs_listing = !report_status(status) && !status.ok();
     }
     for (auto entry = state.observations.begin(); entry != state.observations.end();) {
-      const Version own_version = entry->second.own_version;
-      const bool is_obsolete = report_status(co_await visit_rules(store, entry->first, entry->second));
+      Observation& observation = entry->second;
+      const Version own_version = observation.own_version;
+      bool is_obsolete = false;
+      if (state.new_rule_keys.erase(entry->first) > 0 || is_poll) observation.needs_visit = true;
+      if (!observation.pass && std::exchange(observation.needs_visit, false))
+        is_obsolete = report_status(co_await visit_rules(store, entry->first, observation));
+      if (observation.pass) {
+        const Result<bool> continues = co_await observation.pass->run_turn();
+        if (!continues.value_or(false)) observation.pass.reset();
+        is_obsolete = report_status(continues.status());
+        has_work = has_work || observation.pass || observation.needs_visit;
+      }
       entry =
-          is_obsolete && entry->second.own_version == own_version ? state.observations.erase(entry) : std::next(entry);
+          is_obsolete && observation.own_version == own_version ? state.observations.erase(entry) : std::next(entry);
     }
+    if (is_poll) poll_time = runtime_.now() + kPollInterval;
   } while (state.needs_listing || !state.observations.empty());
   tenants_.erase(tenant);
 }
@@ -240,9 +275,8 @@ Task<Status> LifecycleRunner::visit_rules(TenantStore& store, Bytes key, Observa
     co_return has_bucket.ok() ? absl::NotFoundError("the bucket was deleted") : has_bucket.status();
   if (!lifecycle->cursor) lifecycle->rule_time += kMaxClockRate * (now - observation.rule_time_first_seen);
   lifecycle->rule_time = std::min(lifecycle->rule_time, store.get_timestamp());
-  LifecycleCursor cursor = lifecycle->cursor.value_or(LifecycleCursor());
-  Pass pass(*this, store, *id, std::move(*lifecycle), record->version);
-  co_return co_await pass.run_steps(std::move(cursor));
+  observation.pass = std::make_shared<Pass>(*this, store.get_tenant(), *id, std::move(*lifecycle), record->version);
+  co_return absl::OkStatus();
 }
 
 }  // namespace tierq::s3

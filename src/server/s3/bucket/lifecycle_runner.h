@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <memory>
+#include <set>
 
 #include "server/s3/bucket/configuration.h"
 #include "server/s3/bucket/lifecycle.h"
@@ -26,13 +28,17 @@ class LifecycleRunner {
   void schedule_pass(TenantId tenant, const Bytes& key, Version version);
 
  private:
+  class Pass;
+
   // What this thread has seen of one key, on its monotonic clock.
   struct Observation {
     Version version;
     TimePoint version_first_seen;
     Duration rule_time{};
     TimePoint rule_time_first_seen;
-    Version own_version;  // Needs no wait for another gateway's pass.
+    Version own_version;         // Needs no wait for another gateway's pass.
+    std::shared_ptr<Pass> pass;  // In progress.
+    bool needs_visit = false;    // After that pass.
   };
 
   struct TenantState {
@@ -41,10 +47,9 @@ class LifecycleRunner {
     bool needs_listing = false;
     bool has_failed = false;  // The last step lacked a group.
     std::map<Bytes, Observation> observations;
+    std::set<Bytes> new_rule_keys;  // Their first passes wait for their turn.
     Signal changed;
   };
-
-  class Pass;
 
   TenantState& start_tenant(TenantId tenant);
   Task<> schedule_listings();
@@ -53,7 +58,7 @@ class LifecycleRunner {
   Task<> run_tenant(TenantId tenant, TenantState& state);
   Task<Status> list_configurations(TenantStore& store, TenantState& state);
 
-  // Fails with kNotFound if the rules or their bucket no longer exist.
+  // Starts a pass if one is due. Fails with kNotFound if the rules or their bucket no longer exist.
   Task<Status> visit_rules(TenantStore& store, Bytes key, Observation& observation);
 
   Runtime& runtime_;

@@ -1,3 +1,5 @@
+#include <set>
+
 #include "server/s3/bucket/configuration.h"
 #include "server/s3/handlers.h"
 #include "server/s3/object/conflict_backoff.h"
@@ -6,16 +8,24 @@
 namespace tierq::s3 {
 namespace {
 
+// A plain write replaces the tags too, so a change that is ordered directly before one has no effect. The first such
+// write during a request may be that of a gateway that has died long before, and must not undo the change.
+constexpr std::size_t kSupersedingWriteCount = 2;
+
 // A record names the shards of its own version, so other metadata needs a new write of the key's content. That of a
 // multipart object is only its manifest. Fails with kAlreadyExists or kAborted if another write replaces the object.
 // Equal tags are written too, because only a new version ends an earlier change that is still pending.
-Task<Status> try_replace_tags(Operation& operation, const TagSet& tags) {
+// `plain_bases` collects the plain writes on which the request's attempts have found the object.
+Task<Status> try_replace_tags(Operation& operation, const TagSet& tags, std::set<Version>& plain_bases) {
   TenantStore& store = operation.store;
   const Bytes key = make_object_key(operation.get_name());
   auto opened = co_await store.open_object(key);
   if (!opened.ok()) co_return co_await operation.translate_lookup_error(opened.status(), operation.get_name());
   const std::shared_ptr<ObjectReader> reader = std::move(*opened);
-  Result<ObjectMetadata> metadata = decode_stored<ObjectMetadata>(reader->get_record().metadata);
+  const Record& record = reader->get_record();
+  if (plain_bases.empty() || !record.position) plain_bases.insert(record.get_rank().position.base);
+  if (plain_bases.size() > kSupersedingWriteCount) co_return absl::OkStatus();
+  Result<ObjectMetadata> metadata = decode_stored<ObjectMetadata>(record.metadata);
   if (!metadata.ok()) co_return metadata.status();
   set_object_tags(metadata->fields, tags);
   // A completion in progress would take this write for a later completion, and drop its own manifest.
@@ -25,8 +35,11 @@ Task<Status> try_replace_tags(Operation& operation, const TagSet& tags) {
 
 Task<Status> replace_tags(Operation& operation, TagSet tags) {
   ConflictBackoff backoff(operation.store);
+  std::set<Version> plain_bases;
+  // The copy goes at the tenant's pace. An early 200 would hide a later error from most clients.
+  operation.exchange.start_interim_responses();
   while (true) {
-    Status status = co_await try_replace_tags(operation, tags);
+    Status status = co_await try_replace_tags(operation, tags, plain_bases);
     if (!absl::IsAlreadyExists(status) && !absl::IsAborted(status)) co_return status;
     if (status = co_await backoff.wait_for_retry(); !status.ok()) co_return status;
   }

@@ -18,6 +18,9 @@
 namespace tierq::s3 {
 namespace {
 
+// Like the root, these may have no children. Their whitespace is then indentation, whereas that of a key is its value.
+constexpr std::array<std::string_view, 3> kOptionalContainers = {"Filter", "And", "TagSet"};
+
 // No request has deeper elements.
 constexpr int kMaxDepth = 8;
 
@@ -91,9 +94,12 @@ Status normalize_element(pugi::xml_node element, int depth) {  // NOLINT(misc-no
     }
     element.remove_child(child);
   }
-  if (names.empty() && !text.empty()) element.text().set(text.c_str());
-  if (names.empty() || text.find_first_not_of(" \t\r\n") == std::string::npos) return absl::OkStatus();
-  return reject("has both text and child elements");
+  const bool is_container =
+      !names.empty() || depth == 0 || std::ranges::count(kOptionalContainers, std::string_view(element.name())) > 0;
+  if (is_container && text.find_first_not_of(" \t\r\n") == std::string::npos) return absl::OkStatus();
+  if (!names.empty()) return reject("has both text and child elements");
+  if (!text.empty()) element.text().set(text.c_str());
+  return absl::OkStatus();
 }
 
 }  // namespace

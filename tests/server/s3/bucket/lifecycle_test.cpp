@@ -120,6 +120,44 @@ TEST_F(LifecycleTest, AppliesEveryConditionOfAnEnabledRule) {
   EXPECT_EQ(run_call({"GET", "/bucket?lifecycle="}).get_value("//Filter/And/Tag/Key"), "a");
 }
 
+TEST_F(LifecycleTest, AcceptsWhatOtherClientsSend) {
+  put_objects(1);
+  EXPECT_EQ(get_outcome(make_rule_call(std::string("<Filter>tmp/</Filter>") + kPastDate)), "MalformedXML");
+  put_rule("\r\n  ", "<Expiration><Date>2000-01-02</Date></Expiration>");
+  EXPECT_EQ(run_call({"GET", "/bucket?lifecycle=&withUpdatedAt=true"}).get_value("//Date"), "2000-01-02T00:00:00.000Z");
+  EXPECT_EQ(get_outcome({"PUT", "/bucket?tagging=", "<Tagging>\n<TagSet>\n</TagSet>\n</Tagging>"}),
+            get_outcome({"PUT", "/bucket?tagging=", "<Tagging><TagSet/></Tagging>"}));
+  simulator.run_for(1s);
+  EXPECT_THAT(list_keys(), ElementsAre());
+}
+
+TEST_F(LifecycleTest, StartsAPassAfterConcurrentWritesOfTheRules) {
+  randomize_delays(20ms);
+  for (int round = 0; round < 10; ++round) {
+    put_objects(1);
+    for (int count = 0; count < 8; ++count) start_call(make_rule_call(std::string("<Filter/>") + kPastDate), 0);
+    simulator.run_for(1min);
+    ASSERT_THAT(list_keys(), ElementsAre()) << round;
+  }
+}
+
+TEST_F(LifecycleTest, APassStartsBesideThatOfAnotherBucket) {
+  put_objects(300);
+  run_call({"PUT", "/other"});
+  run_call({"PUT", "/other/key", "old"});
+  store.max_page_size = 200;
+  store.get_delay = [](Step step, const Bytes& /*key*/) { return step == Step::kDelete ? 200ms : 1ms; };
+  put_rule("", kPastDate);
+  Call call = make_rule_call(std::string("<Filter/>") + kPastDate);
+  call.target = "/other?lifecycle=";
+  ASSERT_EQ(get_outcome(call), "200");
+  simulator.run_for(1s);
+  EXPECT_EQ(count_keys("oother/"), 0);
+  EXPECT_GT(count_keys("obucket/"), 0);
+  simulator.run_for(1min);
+  EXPECT_EQ(count_keys("obucket/"), 0);
+}
+
 TEST_F(LifecycleTest, APrefixOfWhitespaceIsNotEmpty) {
   for (const char* path : {"/bucket/%20a", "/bucket/b"}) run_call({"PUT", path, "data"});
   put_rule("<Prefix> </Prefix>", kPastDate);
