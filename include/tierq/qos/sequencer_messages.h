@@ -161,16 +161,13 @@ struct SequencerReply {
   Backlog backlog;
   std::optional<double> virtual_rate;  // Virtual time per nanosecond, if the window has lately been full.
   std::vector<FlowGrant> flows;
-<<<<<<< HEAD
-  bool lacks_clients = false;     // The sequencer grants only the shares of the clients that it hears.
-  float reconstruction_load = 0;  // As `LoadMeter::get_reconstruction_load`, of all clients.
-=======
   bool lacks_clients = false;  // The sequencer grants only the shares of the clients that it hears.
 
   // The client's waiting requests less the clients' mean. Added to equal parts of a bound, it leaves each client an
   // equal part of the free space.
   std::int32_t excess_waiting_count = 0;
->>>>>>> main
+
+  float reconstruction_load = 0;  // As `LoadMeter::get_reconstruction_load`, of all clients.
 };
 
 // A client's demand for a tenant is the part of the reservation that it could use, in units of 1 / `kFullDemand`.

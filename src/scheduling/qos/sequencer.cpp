@@ -634,11 +634,8 @@ SequencerReply Sequencer::make_reply(Session& session, const SequencerReport& re
                                    .next_virtual_time = queue_.get_next_virtual_time() + virtual_offset_},
                        .virtual_rate = virtual_rate_,
                        .lacks_clients = !owns_all_shares_,
-<<<<<<< HEAD
+                       .excess_waiting_count = static_cast<std::int32_t>(session.waiting_count - mean_waiting_count),
                        .reconstruction_load = static_cast<float>(meter_.get_reconstruction_load())};
-=======
-                       .excess_waiting_count = static_cast<std::int32_t>(session.waiting_count - mean_waiting_count)};
->>>>>>> main
   reply.flows.reserve(session.pending.size());
   for (Flow* flow : session.pending) {
     if (flow->sent_sequence == 0) {

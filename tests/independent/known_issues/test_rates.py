@@ -7,7 +7,7 @@ import re
 import time
 import unittest
 
-from harness import (HOST, KIB, MIB, S3_PORT, S3Client, TmpfsTest, expect_failure, require_condition, run_nft,
+from harness import (HOST, KIB, MIB, S3_PORT, S3Client, TmpfsTest, require_condition, run_nft,
                      run_program)
 from load import WINDOW_DURATION, Load, count_by_window, start_load
 
