@@ -9,6 +9,9 @@
 a tenant's share, so it got neither. `enable_cancellation` is now a call of its own, which every request with an identity makes.
 `BrowserTest.AnUnsignedRequestEndsWithItsConnection` checks the call, and `HttpServerTest` its effect.
 
+That fix had a regression (fixdata-4), which the independent check of the fixes found: a client that half-closes after its request, as `nc -N` does, got no reply. TCP shows both kinds of close alike.
+An anonymous request is now cancelled only if its response has not begun 500 ms later; after that, a failed write ends it. `HttpServerTest.AnswersAClientThatHalfCloses*` shows both.
+
 ## Listings (access-11)
 
 64 anonymous clients listed a public bucket within the limit of their class, and the tenant's own listings and completions took 2.5-2.8 s.

@@ -24,6 +24,9 @@ constexpr std::string_view kContinueResponse = "HTTP/1.1 100 Continue\r\n\r\n";
 // Older clients in Go accept five interim responses in all.
 constexpr int kMaxContinueRepetitionCount = 4;
 
+// A request whose client has left may use the disks for one more second.
+constexpr Duration kHalfCloseTimeout = 500ms;
+
 // The AWS command line and boto3 skip any number of them, and would time out without.
 bool names_botocore(const Field& field) {
   return field.name == "user-agent" && to_lower_case(field.value).find("botocore") != std::string::npos;
@@ -78,7 +81,8 @@ class ClientConnection final : public Exchange {
     interim_timer_.start_at(runtime_.now() + state_.interim_interval);
   }
 
-  void enable_cancellation() override {
+  void enable_cancellation(bool allows_half_close) override {
+    allows_half_close_ = allows_half_close;
     is_cancellable_ = true;
     cancel_if_gone();
   }
@@ -108,6 +112,7 @@ class ClientConnection final : public Exchange {
 
   Task<Status> send_head(ResponseHead head, std::uint64_t content_length, std::string_view body_prefix) override {
     interim_timer_.cancel();
+    half_close_timer_.cancel();
     state_.owes_response = false;
     // A client that got no "100 Continue" may or may not send its body, so the start of its next request is unknown.
     if (state_.is_draining || continue_pending_ || unread_size_ > kMaxDiscardedBodySize ||
@@ -171,7 +176,12 @@ class ClientConnection final : public Exchange {
   }
 
   void cancel_if_gone() {
-    if (is_cancellable_ && stream_.has_hung_up()) state_.cancellation.request_cancel();
+    if (!is_cancellable_ || !stream_.has_hung_up()) return;
+    if (!allows_half_close_) {
+      state_.cancellation.request_cancel();
+    } else if (state_.owes_response && !half_close_timer_.is_pending()) {
+      half_close_timer_.start_at(runtime_.now() + kHalfCloseTimeout);
+    }
   }
 
   Task<Status> read_head() {
@@ -277,6 +287,8 @@ class ClientConnection final : public Exchange {
   bool continue_pending_ = false;
   bool keep_alive_ = false;
   bool is_cancellable_ = false;  // The current request.
+  bool allows_half_close_ = false;
+  Timer half_close_timer_{runtime_.get_timers(), [this] { state_.cancellation.request_cancel(); }};
   bool is_reading_body_ = false;
   int repetition_count_ = 0;
   Timer interim_timer_{runtime_.get_timers(), [this] { repeat_continue(); }};

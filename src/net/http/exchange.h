@@ -75,8 +75,9 @@ class Exchange {
   // Keeps the client from timing out until the response's head. Call once the request's body has been read.
   virtual void start_interim_responses() {}
 
-  // From now on, the handler's task is cancelled when the client ends its stream.
-  virtual void enable_cancellation() {}
+  // From now on, the handler's task is cancelled when the client ends its stream. Such a client may still read, so
+  // with `allows_half_close` that happens only if the response does not begin within half a second.
+  virtual void enable_cancellation(bool /*allows_half_close*/) {}
 
   // Through which that happens. May be null.
   virtual Cancellation* get_cancellation() { return nullptr; }

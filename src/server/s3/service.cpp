@@ -142,7 +142,7 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
       {.tenant = cpu_account, .cost = kArrivalCpuCost, .deadline = now + (timeout / 2), .is_arrival = true});
   wait.record_wait(WaitCause::kCpu, now, runtime_.now());
   if (!has_turn) co_return make_shortage_status(Resource::kCpu);
-  exchange.enable_cancellation();
+  exchange.enable_cancellation(/*allows_half_close=*/is_anonymous);
   // An anonymous connection stays among those without a key, so it takes none of the tenant's.
   if (Status status = is_anonymous ? absl::OkStatus() : exchange.set_tenant(identity->tenant); !status.ok())
     co_return status;

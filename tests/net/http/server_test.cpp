@@ -35,9 +35,10 @@ class EchoHandler final : public Handler {
     std::string text(exchange.get_request().target);
     arrival_time = exchange.get_arrival_time();
     for (const Field& field : exchange.get_request().fields) {
+      if (field.name == "anonymous") exchange.enable_cancellation(/*allows_half_close=*/true);
       if (field.name == "interim") exchange.start_interim_responses();
       if (field.name != "tenant") continue;
-      exchange.enable_cancellation();
+      exchange.enable_cancellation(/*allows_half_close=*/false);
       if (!exchange.set_tenant(std::stoul(std::string(field.value))).ok()) text = "/busy";
     }
     if (text == "/block" || text == "/commit") {
@@ -346,6 +347,21 @@ TEST_F(HttpServerTest, CancelsARequestWhoseClientHasGoneUnlessItIsCommitting) {
   EXPECT_EQ(handler.blocked_count, 1);
   handler.is_blocking = false;
   wait_until([&] { return !server->has_connections(); });
+}
+
+TEST_F(HttpServerTest, AnswersAClientThatHalfClosesUnlessItsRequestWaits) {
+  const std::string request = "GET /block HTTP/1.1\r\nAnonymous: 1\r\n\r\n";
+  auto client = send_text(request);
+  wait_until([&] { return handler.blocked_count == 1; });
+  client.reset();
+  wait_until([&] { return handler.blocked_count == 0; });
+
+  client = send_text(request);
+  wait_until([&] { return handler.blocked_count == 1; });
+  client->shut_down_output();
+  runtime.run_task(sleep_for(runtime, 5ms));
+  handler.is_blocking = false;
+  EXPECT_THAT(receive_text(*client), EndsWith("/block"));
 }
 
 TEST_F(HttpServerTest, DrainFinishesRequestsAndClosesIdleConnections) {

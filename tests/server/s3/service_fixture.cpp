@@ -19,7 +19,7 @@ class MemoryExchange final : public http::Exchange {
 
   [[nodiscard]] const http::RequestHead& get_request() const override { return head_; }
   void start_interim_responses() override { reply.has_interim_responses = true; }
-  void enable_cancellation() override { reply.is_cancellable = true; }
+  void enable_cancellation(bool /*allows_half_close*/) override { reply.is_cancellable = true; }
   Cancellation* get_cancellation() override { return cancellation_; }
 
   Task<Result<std::size_t>> read_body(std::span<char> buffer) override {
