@@ -200,7 +200,8 @@ retry:
   atomic { seen_object = object; seen_position = position }
   if
   :: seen_object == MANIFEST -> close_completed_upload(); goto retry
-  :: seen_object == OTHER && seen_upload == OPEN && attempt_count > 1 -> close_completed_upload(); goto retry  // Superseded.
+  :: seen_object != MANIFEST && seen_upload == OPEN && attempt_count > 1 ->  // A write or a delete has superseded it.
+    close_completed_upload(); goto retry
   :: seen_object != MANIFEST
   fi;
 

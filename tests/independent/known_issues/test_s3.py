@@ -108,7 +108,6 @@ class S3Test(TmpfsTest):
         self.start_client().require_success("PUT", "/bucket?lifecycle", format_rules(("", "<Days>1</Days>")))
         self.assert_put_succeeds("/bucket?lifecycle", format_rules(("\n    ", "<Days>1</Days>")))
 
-    @expect_failure
     def test_a_download_outlasts_the_tombstone_of_its_object(self):
         client = self.start_client(node={"collection_delay": "10s", "sweep_interval": "10s"},
                                    controller={"write_timeout": "10s"})

@@ -9,14 +9,14 @@ namespace {
 
 class KnownIssueS3Api : public testing::Test, public RaceFixture {};
 
-TEST_F(KnownIssueS3Api, ACompletionSucceedsBesideDeletesOfItsKey) {
+TEST_F(KnownIssueS3Api, ACompletionSucceedsBesideConditionalWritesOfItsKey) {
   const std::string upload = simulator.run_task(create_upload("/bucket/key"));
   const Bytes body = make_completion_body({{1, run_call({"PUT", get_part_target(upload, 1), "part"}).fields["etag"]}});
   delay_commits("obucket/key", 200ms);
   start_call({"POST", upload, body}, 0);
   while (outcomes.back().empty()) {
     simulator.run_for(100ms);
-    ASSERT_EQ(run_call({"DELETE", "/bucket/key"}, 1).status, 204);
+    ASSERT_EQ(run_call({"DELETE", "/bucket/key", "", {{"x-amz-if-match-size", "0"}}}, 1).status, 204);
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcomes.back(), "200"), "ServiceUnavailable");
   EXPECT_EQ(get_outcome({"POST", upload, body}), "200");

@@ -17,8 +17,9 @@ constexpr Duration kPinInterval = 1s;
 // What a reader and a writer have in common.
 class TailStripeAccess {
  public:
-  explicit TailStripeAccess(SpreadObject object) : object_(std::move(object)), shards_(object_.stripes.get_maps()) {
-    tasks_.spawn(pin_head_periodically());
+  TailStripeAccess(SpreadObject object, OperationKind kind)
+      : object_(std::move(object)), shards_(object_.stripes.get_maps()) {
+    tasks_.spawn(pin_head_periodically(kind));
   }
 
   [[nodiscard]] const SpreadObject& get_object() const { return object_; }
@@ -55,9 +56,10 @@ class TailStripeAccess {
 
  private:
   // The tail stripes of a replaced version stay as long as the shards of its head, which a tenant's search for them
-  // pins.
-  Task<> pin_head_periodically() {
-    while (true) {
+  // pins. A write that has expired can no longer commit, and needs none of them.
+  Task<> pin_head_periodically(OperationKind kind) {
+    const MapClient& maps = object_.stripes.get_maps();
+    while (kind == OperationKind::kRead || object_.head.version.epoch >= maps.get_map().min_write_epoch) {
       co_await sleep_for(get_runtime(), kPinInterval);
       tasks_.spawn(locate_head());
     }
@@ -73,7 +75,7 @@ class TailStripeAccess {
 class SpreadReader final : public ObjectReader {
  public:
   SpreadReader(SpreadObject object, std::unique_ptr<ObjectReader> head)
-      : tail_stripes_(std::move(object)), head_(std::move(head)) {
+      : tail_stripes_(std::move(object), OperationKind::kRead), head_(std::move(head)) {
     head_->set_read_order(order_);
   }
 
@@ -123,7 +125,7 @@ class SpreadReader final : public ObjectReader {
 class SpreadWriter final : public ObjectWriter {
  public:
   SpreadWriter(SpreadObject object, std::unique_ptr<StripeWriter> head)
-      : tail_stripes_(std::move(object)), head_(std::move(head)) {}
+      : tail_stripes_(std::move(object), OperationKind::kWrite), head_(std::move(head)) {}
 
   [[nodiscard]] Version get_version() const override { return head_->get_version(); }
   [[nodiscard]] Rank get_rank() const override { return head_->get_rank(); }

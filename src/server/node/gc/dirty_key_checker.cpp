@@ -145,9 +145,11 @@ Task<DirtyKeyChecker::ShardAction> DirtyKeyChecker::choose_action(std::uint8_t d
     co_return id.version == base || id.version.epoch < lookup->settled_epoch ? ShardAction::kRelease
                                                                              : ShardAction::kKeep;
   // The record in an ended membership interval may be of a write that the group has lost.
-  if (record.version < id.version)
-    co_return id.version.epoch < lookup->settled_epoch && !has_stored_record(node_, id) ? ShardAction::kErase
-                                                                                        : ShardAction::kKeep;
+  // A pinned version was deleted, and its reader has outlasted the tombstone.
+  if (record.version < id.version) {
+    const bool is_abandoned = id.version.epoch < lookup->settled_epoch && !has_stored_record(node_, id);
+    co_return is_abandoned && !collector_.is_pinned(id.version) ? ShardAction::kErase : ShardAction::kKeep;
+  }
 
   notify_lacking_member(id, *lookup);
   const bool is_whole = std::all_of(

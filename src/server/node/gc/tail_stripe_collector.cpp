@@ -114,12 +114,12 @@ Task<Result<bool>> TailStripeCollector::run_check(const SegmentCheck& check, boo
   if (Status status = co_await read_record(marker_key, marker); !status.ok()) co_return status;
   if (marker.version != Version{}) co_return true;
 
-  // A reader or writer that is still at work pins the head's shards. A discarded write has neither.
+  // A reader or writer that is still at work pins the head's shards. A discarded write has neither. A deleted
+  // version counts as expired once its tombstone is purged, and may still have a reader.
   if (*state != WriteState::kDiscarded) {
     const Record head{.version = segment.rank.version, .layout = Layout::for_size(kStripeSize)};
     const ShardSurvey survey = co_await shards_.survey_shards({segment.key, head, 0});
-    const bool is_pinned = survey.is_pinned && *state == WriteState::kOutranked;
-    if (!survey.is_exhaustive || is_pinned || survey.holders.size() >= kDataShardCount / 2) co_return false;
+    if (!survey.is_exhaustive || survey.is_pinned || survey.holders.size() >= kDataShardCount / 2) co_return false;
   }
   if (Status status = co_await delete_segment(segment, marker_key); !status.ok()) co_return status;
   co_return true;

@@ -239,7 +239,9 @@ Task<Result<bool>> try_complete_upload(Operation& operation, UploadCloser& close
   const bool is_conditional = has_preconditions(operation.request);
   if (is_conditional) {
     if (Status status = check_preconditions(operation.request, current->metadata); !status.ok()) co_return status;
-  } else if (closer.is_superseded_by(*current)) {
+  } else if (const Result<bool> is_superseded = co_await closer.check_superseded(upload, *current);
+             is_superseded.value_or(true)) {
+    if (!is_superseded.ok()) co_return is_superseded.status();
     co_return convert_status(co_await close_superseded_upload(operation, upload, completion.object), true);
   }
   completion.base_version = current->rank.version;

@@ -21,6 +21,11 @@ constexpr std::size_t kMaxAttemptCount = 1000;
 // settled epoch of that time.
 bool has_plain_base(const Position& position) { return position.base.counter > 0; }
 
+// A plain write with a lower version than `attempt` has started earlier, and its gateway may have died since.
+bool has_later_plain_base(const Position& position, const Rank& attempt) {
+  return has_plain_base(position) && position.base > attempt.version;
+}
+
 // Whether no write of a missing key came between the first attempt of `completion` and a writer at `position`. Such a
 // write has left a tombstone, which stays until its epoch is settled.
 bool is_still_missing(const Completion& completion, const Position& position) {
@@ -109,12 +114,22 @@ Task<Status> UploadCloser::reopen_upload(Upload& upload) {
 bool UploadCloser::is_superseded_by(const CurrentObject& current) const {
   if (!first_attempt_ || !current.metadata) return false;
   const Position& position = current.rank.position;
-  // A plain write with a lower version has started earlier, and its gateway may have died since.
-  if (has_plain_base(position) && position.base > first_attempt_->version) return true;
+  if (has_later_plain_base(position, *first_attempt_)) return true;
   // A completion on the same base may be the proposal of a gateway that died before this request began.
   return position > first_attempt_->position && position.step > 1 && current.metadata->part_count > 0 &&
          std::ranges::find(current.metadata->fields, kUnconditionalField, &Parameter::name) !=
              current.metadata->fields.end();
+}
+
+Task<Result<bool>> UploadCloser::check_superseded(const Upload& upload, const CurrentObject& current) {
+  if (!first_attempt_ || current.metadata) co_return is_superseded_by(current);
+  const Result<Record> tombstone = co_await store_.read_record(make_object_key(upload.name));
+  if (!tombstone.ok()) co_return tombstone.status();
+  if (!has_later_plain_base(tombstone->get_rank().position, *first_attempt_)) co_return false;
+  // A tombstone does not keep the bucket from being deleted, so this shows that the bucket has outlived the delete.
+  const Result<Duration> bucket = co_await buckets_.retain_bucket(store_, upload.name.bucket);
+  if (!bucket.ok()) co_return bucket.status();
+  co_return true;
 }
 
 Task<Status> UploadCloser::begin_completion(Upload upload, Completion completion, bool is_conditional,

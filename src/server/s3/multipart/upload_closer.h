@@ -33,9 +33,10 @@ class UploadCloser {
 
   [[nodiscard]] bool has_begun_completion() const { return has_begun_completion_; }
 
-  // Whether a completion without a precondition can count as applied directly before a write that led to `current`:
-  // one that has no precondition either, and has come since this closer's first attempt.
-  [[nodiscard]] bool is_superseded_by(const CurrentObject& current) const;
+  // Whether a completion without a precondition can count as applied directly before a write or delete that led to
+  // `current`: one that has no precondition either, and has come since this closer's first attempt. `upload` has no
+  // completion.
+  Task<Result<bool>> check_superseded(const Upload& upload, const CurrentObject& current);
 
   // Takes over the completion of `upload`, whose gateway may be slow or dead. Success means that the upload is closed,
   // or open without a completion.
@@ -61,6 +62,9 @@ class UploadCloser {
 
  private:
   class CommitFlags;
+
+  // `check_superseded` for a key that exists, which needs no check of the bucket and is the base of no other attempt.
+  [[nodiscard]] bool is_superseded_by(const CurrentObject& current) const;
 
   // Yields true if it has closed the upload, and its manifest has never applied.
   Task<Result<bool>> resolve_completion(Upload& upload, bool is_abort);

@@ -33,7 +33,7 @@ Task<Status> ObjectStream::start(Bytes key, RangeSelector select_range, ReadInte
   auto reader = co_await store_.open_unchecked_object(key, intent);
   if (!reader.ok()) co_return reader.status();
   reader_ = std::move(*reader);
-  version_ = reader_->get_record().version;
+  rank_ = reader_->get_record().get_rank();
   Pipeline<Result<RecordValidity>> check(store_.get_runtime());
   check.start_task(store_.check_opened_object(key, reader_->get_record()));
   const Status status = co_await read_beginning(key, select_range);
@@ -42,7 +42,7 @@ Task<Status> ObjectStream::start(Bytes key, RangeSelector select_range, ReadInte
   if (!validity.ok()) co_return validity.status();
   if (*validity == RecordValidity::kValid) co_return status;
   if (*validity == RecordValidity::kReplaced) co_return absl::AbortedError("another write replaced the manifest");
-  const Status removal = co_await delete_orphan(store_, key, version_);
+  const Status removal = co_await delete_orphan(store_, key, rank_.version);
   co_return removal.ok() ? absl::AbortedError("the object belonged to a deleted bucket") : removal;
 }
 

@@ -25,7 +25,8 @@ class ObjectStream final : public ByteSource {
         reads_(store.get_runtime()) {}
 
   [[nodiscard]] const ObjectMetadata& get_metadata() const { return metadata_; }
-  [[nodiscard]] Version get_version() const { return version_; }
+  [[nodiscard]] Version get_version() const { return rank_.version; }
+  [[nodiscard]] const Rank& get_rank() const { return rank_; }
   [[nodiscard]] ByteRange get_range() const { return range_; }
 
   // Empty unless the object is multipart and a range was selected.
@@ -54,7 +55,7 @@ class ObjectStream final : public ByteSource {
   [[nodiscard]] std::uint64_t get_max_stripe_size() const;
 
   TenantStore& store_;
-  Version version_;
+  Rank rank_;
   bool is_overtaking_ = false;  // See `TenantStore::open_part`.
   ObjectMetadata metadata_;
   ByteRange range_;

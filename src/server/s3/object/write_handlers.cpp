@@ -2,6 +2,7 @@
 #include "server/s3/handlers.h"
 #include "server/s3/object/conflict_backoff.h"
 #include "server/s3/object/object_write.h"
+#include "server/s3/object/overwrite_detector.h"
 #include "server/s3/object/stored_fields.h"
 #include "server/s3/object/tags.h"
 #include "server/s3/request/conditions.h"
@@ -23,8 +24,21 @@ Task<Result<ObjectMetadata>> commit_content(ObjectWrite& write, Result<StoredCon
   co_return metadata;
 }
 
+// What the attempts of a copy onto itself share.
+struct SelfCopy {
+  OverwriteDetector overwrites;
+  std::optional<ObjectMetadata> previous_result;  // Of the previous attempt, if it is known without the content.
+};
+
+std::optional<ObjectMetadata> predict_copy(ObjectMetadata source, std::optional<Algorithm> algorithm, Duration now) {
+  if (source.part_count > 0 || (algorithm && (!source.checksum || source.checksum->algorithm != algorithm)))
+    return std::nullopt;
+  source.modification_time = now;
+  return source;
+}
+
 // `fields` has no value if the source's are copied. A copy onto itself is conditional on the version that it reads.
-Task<Result<ObjectMetadata>> try_copy(Operation& operation, ObjectWrite& write, bool is_self_copy,
+Task<Result<ObjectMetadata>> try_copy(Operation& operation, ObjectWrite& write, std::optional<SelfCopy>& self_copy,
                                       std::optional<std::vector<Parameter>> fields,
                                       std::optional<Algorithm> algorithm) {
   if (Status status = co_await write.begin_write(); !status.ok()) co_return status;
@@ -38,7 +52,11 @@ Task<Result<ObjectMetadata>> try_copy(Operation& operation, ObjectWrite& write, 
   if (!tags.ok()) co_return tags.status();
   set_object_tags(*fields, *tags);
   if (!algorithm && source_metadata.checksum) algorithm = source_metadata.checksum->algorithm;
-  if (is_self_copy) {
+  if (self_copy) {
+    const bool is_superseded = self_copy->overwrites.observe_record((*source)->get_rank());
+    if (is_superseded && self_copy->previous_result) co_return *self_copy->previous_result;
+    if (!has_preconditions(operation.request))
+      self_copy->previous_result = predict_copy(source_metadata, algorithm, operation.get_timestamp());
     if (Status status = write.expect_version((*source)->get_version()); !status.ok())
       co_return co_await write.translate_conflict(status);
   }
@@ -229,13 +247,14 @@ Task<Result<Response>> copy_object(Operation& operation) {
   std::optional<std::vector<Parameter>> new_fields;
   if (directive == "REPLACE") new_fields = std::move(*fields);
 
-  // The write that wins a conflict may have started long before this request, so the copy has to follow it.
+  std::optional<SelfCopy> self_copy;
+  if (is_self_copy) self_copy.emplace();
   ConflictBackoff backoff(operation.store);
   ObjectWrite write(operation);
-  Result<ObjectMetadata> metadata = co_await try_copy(operation, write, is_self_copy, new_fields, checksum->algorithm);
+  Result<ObjectMetadata> metadata = co_await try_copy(operation, write, self_copy, new_fields, checksum->algorithm);
   while (absl::IsAlreadyExists(metadata.status())) {
     if (Status status = co_await backoff.wait_for_retry(); !status.ok()) co_return status;
-    metadata = co_await try_copy(operation, write, is_self_copy, new_fields, checksum->algorithm);
+    metadata = co_await try_copy(operation, write, self_copy, new_fields, checksum->algorithm);
   }
   if (!metadata.ok()) co_return metadata.status();
 

@@ -247,6 +247,25 @@ TEST_F(SpreadObjectTest, AReplacedVersionStaysBetweenSlowReadsUntilItsReaderIsDe
   expect_clean(2min);
 }
 
+TEST_F(SpreadObjectTest, ADeletedVersionStaysForItsReaderAfterThePurgeOfItsTombstone) {
+  shorten_collection();
+  start_cluster();
+  put_object();
+  std::unique_ptr<ObjectReader> reader = open_object();
+  expect_ok(run_task(get_objects().delete_object(make_context(), "large")));
+  run_for(3min);
+  ASSERT_EQ(run_task(get_objects().read_record(make_context(), "large")).value().version, Version{});
+  // A new process has no scheduled erasure, so its sweep decides about the head's shards.
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+    restart_node(node);
+    run_for(10s);
+  }
+  run_for(1min);
+  expect_content(*reader);
+  reader.reset();
+  expect_clean(2min);
+}
+
 TEST_F(SpreadObjectTest, AReplacedVersionStaysWhileItsGroupMoves) {
   shorten_collection();
   config_.node_count = kGroupSize;
