@@ -4,7 +4,7 @@
 
 **Cause.** Without its tombstone, the deleted version passes for a write that has expired. `DirtyKeyChecker` erased the head's shards of such a write, and `TailStripeCollector` its other stripes, whatever their pins.
 
-**A wrong guess.** My first test passed without a fix. The sweep now skips shards whose erasure is scheduled, and a pinned erasure stays scheduled. A restart forgets it, so the test restarts the nodes one by one.
+**A wrong guess.** My first test passed without a fix, and so did the check's own on real processes. The sweep now skips shards whose erasure is scheduled, and a pinned erasure stays scheduled. A restart forgets it, so the test restarts the nodes one by one.
 
 **Fix.** Both honor the pin of an expired version too. That alone failed `TailStripesOfAnAbandonedWriteAreCollected`, because an open writer pins its head as well. A writer now stops pinning once
 its gateway's map has `min_write_epoch` past its version.

@@ -5,6 +5,12 @@
 
 namespace tierq::qos {
 
+// What a `ClientWindow` holds of one tenant's released operations.
+struct FlowLoad {
+  Cost in_flight{};
+  std::size_t resuming_count = 0;
+};
+
 // One request of a tenant at a client. The caller owns it, and keeps it at a fixed address until it is finished.
 struct Operation {
   enum class State : std::uint8_t {
@@ -37,7 +43,7 @@ struct Operation {
   bool is_shed = false;  // Its deadline is that of a tier that did not fit.
   TimePoint release_time;
   TimePoint time;  // Orders the queue; then the time at which it became active.
-  Cost* flow_in_flight = nullptr;
+  FlowLoad* flow_load = nullptr;
   Operation* previous = nullptr;
   Operation* next = nullptr;
 };
@@ -79,6 +85,9 @@ class ClientWindow {
   void finish_operation(Operation& operation, bool is_completed, TimePoint now);
   void record_receipt(Cost cost, const Receipt& receipt, Duration client_lateness, TimePoint now);
   void record_shared_write(Cost price) { shared_price_ += price; }
+
+  // As `ReceiptTotals::reconstruction_cost`.
+  void record_reconstruction(Cost cost) { receipts_.reconstruction_cost += to_double(cost); }
 
   [[nodiscard]] Cost get_in_flight() const { return in_flight_; }
   [[nodiscard]] Cost get_priority_price() const { return priority_price_; }  // A part of the cost in flight.

@@ -14,6 +14,9 @@ constexpr Duration kActivityDuration = std::chrono::milliseconds(500);
 // No counts arrive while a client that has ended still counts as live. The last ones stay valid through that time.
 constexpr Duration kActiveShareLifetime = std::chrono::seconds(2);
 
+// A request that can wait longer is reported again before it expires.
+constexpr Duration kMaxReportedSlack = kRefreshInterval * 5 / 4;
+
 // Prices may exceed their estimates by this part of the limit, and by one burst.
 constexpr double kUnderestimateFraction = 0.25;
 
@@ -74,6 +77,10 @@ void SequencerClient::record_change(Flow& flow) {
   flow.sent_sequence = 0;
   if (!std::exchange(flow.is_changed, true)) changed_.push_back(&flow);
   if (flow.is_backlogged || is_silent_) schedule_fallback(flow);
+}
+
+void SequencerClient::refresh_flow_status(TenantId tenant) {
+  if (Flow& flow = flows_.at(tenant); flow.is_opened && !flow.is_changed) record_change(flow);
 }
 
 bool SequencerClient::is_active(const Flow& flow, TimePoint now) {
@@ -141,7 +148,7 @@ bool SequencerClient::has_priority(const Flow& flow, const Operation& operation)
   const double rate = fallback_.get_guaranteed_rate(flow);
   const Duration max_time = (kMaxDeadlineIoCount * unit_cost_) + window_.get_reserved_latency().mean;
   return flow.status.is_under_reservation && has_priority_room(flow, operation, rate) &&
-         to_double(flow.in_flight) <= (rate * to_double(max_time)) + to_double(flow.largest_price) &&
+         to_double(flow.load.in_flight) <= (rate * to_double(max_time)) + to_double(flow.largest_price) &&
          flow.share * to_double(operation.price) <=
              flow.overdraft_tokens + (rate * to_double(get_latency_allowance(unit_cost_)));
 }
@@ -161,7 +168,7 @@ void SequencerClient::enqueue(Operation& operation, TimePoint now) {
   flow.recent_price = get_recent_price(flow, now) + to_double(operation.price);
   flow.active_time = flow.arrival_time = now;
   if (flow.active_share == 0.0F) flow.active_share.reset();
-  operation.flow_in_flight = &flow.in_flight;
+  operation.flow_load = &flow.load;
   operation.request_time = std::min(operation.request_time, now);
   flow.has_continuations = flow.has_continuations || operation.is_continuation;
   const bool is_under_limit =
@@ -226,6 +233,16 @@ Operation& SequencerClient::select_operation(Flow& flow, ClassIndex index, bool 
                                                 now);
 }
 
+// The owner of an operation gives it up one latency allowance before its expiry.
+std::optional<WaitingSlack> SequencerClient::find_slack(Flow& flow, TimePoint now) const {
+  const Duration required_time = get_required_time(flow, /*is_reserved=*/true);
+  const auto range = flow.queue.find_expiry_range(now + required_time, now);
+  const TimePoint min_expiry = now + std::max(required_time, get_latency_allowance(unit_cost_));
+  if (!range || range->first > min_expiry + kMaxReportedSlack) return std::nullopt;
+  const auto get_slack = [&](TimePoint expiry) { return std::clamp(expiry - min_expiry, Duration{}, kPromiseWindow); };
+  return WaitingSlack{.next = get_slack(range->first), .last = get_slack(range->second)};
+}
+
 void SequencerClient::remove_queued(Flow& flow, Operation& operation) {
   if (flow.classes) count_class_operation(flow, operation, -1);
   flow.get_queue(operation.traffic_class).erase_operation(operation);
@@ -258,7 +275,7 @@ void SequencerClient::release_operation(Flow& flow, Operation& operation, bool i
   if (operation.state == Operation::State::kQueued) remove_queued(flow, operation);
   flow.active_time = now;
   flow.largest_price = std::max(flow.largest_price, operation.price);
-  if (is_silent_ || !is_congested_) flow.ideal_backlog = std::min(flow.ideal_backlog, to_double(flow.in_flight));
+  if (is_silent_ || !is_congested_) flow.ideal_backlog = std::min(flow.ideal_backlog, to_double(flow.load.in_flight));
 
   const ClusterLoad& cluster = window_.cluster;
   operation.feedback = {
@@ -427,6 +444,7 @@ SequencerReport SequencerClient::make_report(TimePoint now) {
   // A session lasts hours to days, so its totals cannot overflow, and the sequencer forgets removed tenants.
   if (sequence_ > session_start_ + (1U << 24U)) start_session();
   if (now >= active_share_expiry_) clear_active_shares(now);
+  if (is_silent_ && now >= silence_time_ + kPromiseWindow) excess_queued_count_ = 0;
   if (now >= refresh_time_) {
     refresh_time_ = now + kRefreshInterval;
     for (Flow* flow : opened_) {
@@ -435,18 +453,21 @@ SequencerReport SequencerClient::make_report(TimePoint now) {
   }
   const ClusterLoad& cluster = window_.cluster;
   const double relative_speed = window_.get_meter().get_relative_speed();
-  fallback_.set_plan({.shedding = cluster.plan_rates(relative_speed), .guarantees_rounding = true});
+  fallback_.set_plan(
+      {.shedding = cluster.plan_rates(relative_speed, reconstruction_load_), .guarantees_rounding = true});
   is_overcommitted_ = plan_shedding(cluster.reservations, relative_speed * cluster.disk_count).is_degraded();
   has_unreported_arrival_ = false;
   if (!is_silent_) window_.suspend_blocked_operations(silence_end_, now);
-  SequencerReport report{.client = id_,
-                         .session_start = session_start_,
-                         .sequence = ++sequence_,
-                         .acknowledged_sequence = acknowledged_sequence_,
+  SequencerReport report{
+      .client = id_,
+      .session_start = session_start_,
+      .sequence = ++sequence_,
+      .acknowledged_sequence = acknowledged_sequence_,
 
-                         .cluster = cluster,
-                         .in_flight = window_.get_in_flight(),
-                         .receipts = window_.get_receipts()};
+      .cluster = cluster,
+      .in_flight = window_.get_in_flight(),
+      .receipts = window_.get_receipts(),
+      .resuming_count = static_cast<std::uint32_t>(window_.get_resuming_count() / cluster.sequencer_count)};
   report.flows.reserve(changed_.size());
   for (Flow* flow : changed_) {
     if (flow->sent_sequence == 0) flow->sent_sequence = sequence_;
@@ -460,11 +481,12 @@ SequencerReport SequencerClient::make_report(TimePoint now) {
         .largest_price = flow->largest_price,
         .received = flow->received,
         .service = flow->service,
-        .in_flight = flow->in_flight,
+        .in_flight = flow->load.in_flight,
         .active_share = flow->active_share,
         .first_waiting_price = first != nullptr ? first->price : Cost{}});
     if (first != nullptr && first->expiry < now + kPromiseWindow)
       entry.first_waiting_timeout = std::max(first->expiry, now) - now;
+    entry.slack = find_slack(*flow, now);
     if (flow->classes) report_classes(*flow, entry);
     if (flow->is_policy_known) continue;
     // Without a history, the first request is due when a server at the reserved rate would have finished it.
@@ -492,6 +514,7 @@ void SequencerClient::accept_reply(const SequencerReply& reply, TimePoint now) {
   acknowledged_sequence_ = reply.sequence;
   is_congested_ = reply.is_congested;
   window_.size = reply.window;
+  excess_queued_count_ = reply.excess_waiting_count;
 
   backlog_ = reply.backlog;
   virtual_rate_ = reply.virtual_rate >= 0.0 ? reply.virtual_rate : std::nullopt;
@@ -508,6 +531,7 @@ void SequencerClient::accept_reply(const SequencerReply& reply, TimePoint now) {
     flow->is_policy_known = flow->is_policy_known || !flow->is_changed;
     return !flow->is_changed;
   });
+  reconstruction_load_ = reply.reconstruction_load > 0 ? reply.reconstruction_load : 0;
   lacks_clients_ = reply.lacks_clients;
   if (!lacks_clients_) clear_active_shares(now);
   for (const FlowGrant& grant : reply.flows) accept_grant(grant, now);
@@ -539,6 +563,7 @@ void SequencerClient::accept_grant(const FlowGrant& grant, TimePoint now) {
     update_flow(flow, now);
   }
   flow.status.is_backlogged = grant.is_backlogged;
+  flow.status.tenant_queued_count = grant.waiting_count;
   flow.ideal_backlog = flow.share * std::max(0.0F, grant.ideal_backlog);
   flow.status.is_under_reservation = grant.overdraft_tokens > 0;
   flow.status.is_under_limit = flow.rates.limit == Rate{} || grant.limit_tokens > 0;

@@ -5,6 +5,7 @@
 #include "server/node/catch_up/substitute_tracker.h"
 #include "server/node/service/record_space.h"
 #include "storage/protocol/abandoned_write.h"
+#include "storage/protocol/consensus_key.h"
 #include "storage/protocol/moving_slot.h"
 
 namespace tierq {
@@ -121,7 +122,7 @@ Result<Membership*> RecordService::find_key_voter(std::string_view key, Epoch gr
   if (accepts_joining) {
     Result<Membership*> member = node_.memberships.find_member(location.get_group(), group_epoch);
     if (member.ok() && (*member)->state == MemberState::kJoining &&
-        find_moving_shard_index(node_.maps.get_map(), location) == location.get_shard_index((*member)->slot))
+        find_last_voters(node_.maps.get_map(), location)[location.get_shard_index((*member)->slot)])
       return member;
   }
   return find_voter(location.get_group(), group_epoch);
@@ -194,8 +195,9 @@ Status RecordService::read_record(const ReadRecord& request, const KeyLocation& 
 Status RecordService::check_committable(const CommitRecord& request, Version latest) const {
   const ClusterMap& map = node_.maps.get_map();
   const Record& record = request.record;
-  if (request.key.size() > kMaxStoredKeySize || record.metadata.size() > kMaxMetadataSize ||
-      !record.layout.is_valid()) {
+  const bool is_too_large = record.metadata.size() > kMaxMetadataSize &&
+                            (record.metadata.size() > kMaxProposalSize || !is_consensus_record(request.key, record));
+  if (request.key.size() > kMaxStoredKeySize || is_too_large || !record.layout.is_valid()) {
     return absl::InvalidArgumentError("the key, metadata or layout of the record exceeds its limit");
   }
   if (!request.is_write_back && record.version != latest && record.version.epoch < map.min_write_epoch) {
@@ -282,6 +284,7 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
   const MembershipInterval membership_interval = (*member)->membership_interval;
   if (is_newer) {
     node_.records.stage_record(batch, membership_interval, request.key, request.record, latest->version == Version{});
+    node_.records.stage_journal_entry(batch, membership_interval, request.key);
   } else if (confirms_record && request.record.version == latest->version && !latest->is_confirmed) {
     node_.records.stage_confirmation(batch, membership_interval, request.key, request.record);
   }
