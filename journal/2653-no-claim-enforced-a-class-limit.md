@@ -23,4 +23,4 @@ During an upgrade, the gateways of 0.7.0 still only pace it.
 ## Tests
 
 `TrafficClass.KeepsItsLimitAfterAPauseOfTheNodes` completes 760 units with 2 gateways and 744 with 10 (brokers) without the fix, and holds with it. record-11 has 533.
-The change of the order of events made `TrafficClass.*AGatewaysCpu` hold, which has no class limit. That is chance, and its known issue stays.
+The change of the order of events made `TrafficClass.*AGatewaysCpu` hold, which has no class limit. That was chance: it failed again after the next change of the messages.

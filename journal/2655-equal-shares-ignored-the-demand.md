@@ -20,6 +20,12 @@ with a full demand, and a member of 0.7.0 sends no sum, which gives equal shares
 
 **Cost:** two bytes per listed tenant and four in the reply, only while a sequencer lacks a gateway. A share that follows its demand makes a report at each renewal.
 
+## A regression (fixdata-5)
+
+The independent check of this fix found that a limited class at the light gateway fell from 25 to 1.6 requests/s, with a reservation of 40. A class's limit was scaled by its *tenant's* share,
+and the throttled class then showed even less demand. Equal shares had only halved it. The claims now enforce a class's limit (entry 2653), so each gateway or sequencer paces it at the whole limit.
+The class gets 49 requests/s, and `TrafficClass.ALimitedClassKeepsItsRateWithoutASequencer` fails without that.
+
 ## Tests
 
 `ActiveShare.AClientWithLittleDemandWithholdsNoPartOfAReservation` covers five patterns of cut links, and also bounds the double dip at 8%.

@@ -78,14 +78,13 @@ class ClassScheduler {
     [[nodiscard]] bool has_short_queue() const { return to_double(demand.price) <= get_max_savings(); }
   };
 
-  [[nodiscard]] double get_limit_rate(const Account& account) const;
+  [[nodiscard]] static double get_limit_rate(const Account& account);
   [[nodiscard]] bool is_owed_early_release(const Account& account, const FairQueue::Account& tenant,
                                            bool has_room) const;
   void advance_virtual_time(double distance);
 
   std::array<Account, kClassIndexCount> accounts_;
   TimePoint time_;
-  double share_ = 1;
   bool is_guaranteed_ = false;  // The tenant's guaranteed rate covers the reserved rates.
 };
 

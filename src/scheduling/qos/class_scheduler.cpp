@@ -39,9 +39,8 @@ double ClassScheduler::Account::get_max_savings() const {
   return (reserved_rate * to_double(kMaxSavedTime)) + (kSavedRequestCount * largest_price);
 }
 
-double ClassScheduler::get_limit_rate(const Account& account) const {
-  return share_ * to_disk_count(account.rates.limit);
-}
+// The tenant's share says nothing of where a class has its demand. The limit claims divide the class's limit.
+double ClassScheduler::get_limit_rate(const Account& account) { return to_disk_count(account.rates.limit); }
 
 void ClassScheduler::set_rates(std::span<const ClassRates> rates) {
   for (std::size_t index = 0; index < accounts_.size(); ++index) {
@@ -54,12 +53,11 @@ void ClassScheduler::set_rates(std::span<const ClassRates> rates) {
 
 void ClassScheduler::update_accounts(const FairQueue::Account& tenant, double guaranteed_rate) {
   const double elapsed = to_double(tenant.time - std::exchange(time_, tenant.time));
-  share_ = tenant.share;
   double total_rate = 0;
   for (Account& account : accounts_) {
     // The last term pays for the request that a window's ends can cut off.
     const double rate = (1 + kReservationMargin) * to_disk_count(account.rates.reservation);
-    account.reserved_rate = rate > 0 ? share_ * (rate + (account.largest_price / to_double(kPromiseWindow))) : 0;
+    account.reserved_rate = rate > 0 ? tenant.share * (rate + (account.largest_price / to_double(kPromiseWindow))) : 0;
     total_rate += account.reserved_rate;
   }
   is_guaranteed_ = guaranteed_rate > 0;
@@ -72,7 +70,7 @@ void ClassScheduler::update_accounts(const FairQueue::Account& tenant, double gu
             : to_double(tenant.largest_price) + (account.reserved_rate * to_double(get_latency_allowance({})));
     account.reserved_tokens = std::min(account.reserved_tokens + (account.reserved_rate * elapsed), max_tokens);
     account.limit_tokens = std::min(account.limit_tokens + (get_limit_rate(account) * elapsed),
-                                    share_ * get_max_limit_tokens(account.rates.burst, account.largest_price));
+                                    get_max_limit_tokens(account.rates.burst, account.largest_price));
   }
 }
 

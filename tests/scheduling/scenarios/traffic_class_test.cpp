@@ -244,6 +244,37 @@ duration = "5s"
   }
 }
 
+// Each class uses a gateway of its own.
+TEST(TrafficClass, ALimitedClassKeepsItsRateWithoutASequencer) {
+  const SimulatedRun run(make_scenario("26s", R"(
+[[tenants]]
+name = "web"
+reservation = 600
+[[tenants.classes]]
+name = "limited"
+reservation = 40
+limit = 50
+load = 45
+read_fraction = 1.0
+sizes = { "4KiB" = 1 }
+gateways = 1
+key_skew = 0.0
+[[tenants.classes]]
+name = "batch"
+load = "saturate"
+gateways = 1
+key_skew = 0.0
+[[events]]
+at = "8s"
+action = "drop_feedback"
+count = "all"
+probability = 1.0
+duration = "18s"
+)"));
+  run.expect_exercised({"reservation"});
+  EXPECT_GE(ClassFigures(run).get_rate("web-0/limited", {10s, 26s}), 40);
+}
+
 TEST(TrafficClass, GivesItsTenantNoMoreThanItsWeight) {
   const SimulatedRun run(
       make_scenario("25s", make_tenant_tables("weight = 4", "weight = 100") + std::string(kSaturatingNeighbor)));
