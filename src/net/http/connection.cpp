@@ -24,6 +24,14 @@ constexpr std::string_view kContinueResponse = "HTTP/1.1 100 Continue\r\n\r\n";
 // Older clients in Go accept five interim responses in all.
 constexpr int kMaxContinueRepetitionCount = 4;
 
+// A request whose client has left may use the disks for one more second.
+constexpr Duration kHalfCloseTimeout = 500ms;
+
+// The AWS command line and boto3 skip any number of them, and would time out without.
+bool names_botocore(const Field& field) {
+  return field.name == "user-agent" && to_lower_case(field.value).find("botocore") != std::string::npos;
+}
+
 class ClientConnection final : public Exchange {
  public:
   ClientConnection(Runtime& runtime, ConnectionState& state) : runtime_(runtime), state_(state), stream_(state.stream) {
@@ -67,7 +75,14 @@ class ClientConnection final : public Exchange {
     return state_.entry.set_active(tenant);
   }
 
-  void enable_cancellation() override {
+  void start_interim_responses() override {
+    if (!parser_->accepts_chunks()) return;  // HTTP/1.0 has neither.
+    repetition_count_ = 0;
+    interim_timer_.start_at(runtime_.now() + state_.interim_interval);
+  }
+
+  void enable_cancellation(bool allows_half_close) override {
+    allows_half_close_ = allows_half_close;
     is_cancellable_ = true;
     cancel_if_gone();
   }
@@ -79,8 +94,7 @@ class ClientConnection final : public Exchange {
     is_reading_body_ = true;
     if (std::exchange(continue_pending_, false)) {
       if (Status status = co_await stream_.write_all(kContinueResponse); !status.ok()) result = status;
-      repetition_count_ = 0;
-      interim_timer_.start_at(runtime_.now() + state_.interim_interval);
+      start_interim_responses();
     }
     if (result.ok() && request_.chunked) {
       result = co_await read_chunked_body(buffer);
@@ -98,6 +112,7 @@ class ClientConnection final : public Exchange {
 
   Task<Status> send_head(ResponseHead head, std::uint64_t content_length, std::string_view body_prefix) override {
     interim_timer_.cancel();
+    half_close_timer_.cancel();
     state_.owes_response = false;
     // A client that got no "100 Continue" may or may not send its body, so the start of its next request is unknown.
     if (state_.is_draining || continue_pending_ || unread_size_ > kMaxDiscardedBodySize ||
@@ -154,13 +169,19 @@ class ClientConnection final : public Exchange {
       interim_timer_.start_at(runtime_.now() + (state_.interim_interval / 10));
     } else if (!stream_.try_write_all(kContinueResponse)) {
       state_.cancellation.request_cancel();
-    } else if (++repetition_count_ < kMaxContinueRepetitionCount) {
+    } else if (++repetition_count_ < kMaxContinueRepetitionCount ||
+               std::ranges::any_of(request_.fields, names_botocore)) {
       interim_timer_.start_at(runtime_.now() + state_.interim_interval);
     }
   }
 
   void cancel_if_gone() {
-    if (is_cancellable_ && stream_.has_hung_up()) state_.cancellation.request_cancel();
+    if (!is_cancellable_ || !stream_.has_hung_up()) return;
+    if (!allows_half_close_) {
+      state_.cancellation.request_cancel();
+    } else if (state_.owes_response && !half_close_timer_.is_pending()) {
+      half_close_timer_.start_at(runtime_.now() + kHalfCloseTimeout);
+    }
   }
 
   Task<Status> read_head() {
@@ -266,6 +287,8 @@ class ClientConnection final : public Exchange {
   bool continue_pending_ = false;
   bool keep_alive_ = false;
   bool is_cancellable_ = false;  // The current request.
+  bool allows_half_close_ = false;
+  Timer half_close_timer_{runtime_.get_timers(), [this] { state_.cancellation.request_cancel(); }};
   bool is_reading_body_ = false;
   int repetition_count_ = 0;
   Timer interim_timer_{runtime_.get_timers(), [this] { repeat_continue(); }};

@@ -35,8 +35,10 @@ class EchoHandler final : public Handler {
     std::string text(exchange.get_request().target);
     arrival_time = exchange.get_arrival_time();
     for (const Field& field : exchange.get_request().fields) {
+      if (field.name == "anonymous") exchange.enable_cancellation(/*allows_half_close=*/true);
+      if (field.name == "interim") exchange.start_interim_responses();
       if (field.name != "tenant") continue;
-      exchange.enable_cancellation();
+      exchange.enable_cancellation(/*allows_half_close=*/false);
       if (!exchange.set_tenant(std::stoul(std::string(field.value))).ok()) text = "/busy";
     }
     if (text == "/block" || text == "/commit") {
@@ -150,6 +152,16 @@ TEST_F(HttpServerTest, RepeatsContinueFourTimesWhileItDelaysARequest) {
   runtime.run_task(sleep_for(runtime, 20ms));
   handler.is_blocking = false;
   EXPECT_THAT(receive_text(*client, "/delaydata"), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(HttpServerTest, SendsBotocoreAnyNumberOfInterimResponses) {
+  start_server({.interim_interval = 1ms});
+  const auto client = send_text("PUT /delay HTTP/1.1\r\nUser-Agent: Boto3/1.34 Botocore/1.34\r\nInterim: 1\r\n\r\n");
+  std::string expected;
+  for (int count = 0; count < 20; ++count) expected += "HTTP/1.1 100 Continue\r\n\r\n";
+  EXPECT_THAT(receive_text(*client, expected), StartsWith(expected));
+  handler.is_blocking = false;
+  EXPECT_THAT(receive_text(*client, "/delay"), HasSubstr("HTTP/1.1 200"));
 }
 
 TEST_F(HttpServerTest, SendsABodyOfUnknownLengthInChunksIfTheClientKnowsThem) {
@@ -335,6 +347,21 @@ TEST_F(HttpServerTest, CancelsARequestWhoseClientHasGoneUnlessItIsCommitting) {
   EXPECT_EQ(handler.blocked_count, 1);
   handler.is_blocking = false;
   wait_until([&] { return !server->has_connections(); });
+}
+
+TEST_F(HttpServerTest, AnswersAClientThatHalfClosesUnlessItsRequestWaits) {
+  const std::string request = "GET /block HTTP/1.1\r\nAnonymous: 1\r\n\r\n";
+  auto client = send_text(request);
+  wait_until([&] { return handler.blocked_count == 1; });
+  client.reset();
+  wait_until([&] { return handler.blocked_count == 0; });
+
+  client = send_text(request);
+  wait_until([&] { return handler.blocked_count == 1; });
+  client->shut_down_output();
+  runtime.run_task(sleep_for(runtime, 5ms));
+  handler.is_blocking = false;
+  EXPECT_THAT(receive_text(*client), EndsWith("/block"));
 }
 
 TEST_F(HttpServerTest, DrainFinishesRequestsAndClosesIdleConnections) {
