@@ -69,5 +69,17 @@ TEST_F(SequencerFailover, SurvivesALossyNetwork) {
   finish_run();
 }
 
+// A gateway that stayed would release nothing for 50 ms before each silence.
+TEST(LossySequencer, IsLeftUntilItAnswersReliably) {
+  ShareCluster cluster({.gateway_count = 1},
+                       {{.policy = {.reservation = 900, .limit = 1000}, .load = 2000, .timeout = 400ms}});
+  cluster.run_for(2s);
+  cluster.set_drop_probability(kFirstSequencer, 0.9);
+  cluster.run_for(7s);
+  const auto& completions = cluster.get_tenants()[0].history.completions;
+  for (auto event = TenantHistory::find_first(completions, 5s); event != completions.end(); ++event)
+    ASSERT_LE(event->time - std::prev(event)->time, 25ms);
+}
+
 }  // namespace
 }  // namespace tierq::test

@@ -58,6 +58,9 @@ class ShareCluster {
 
   void send_map_to_all();
   void set_drop_probability(double probability);
+  void set_drop_probability(std::size_t node, double probability) {
+    hosts_[node].program->share_server->set_drop_probability(probability);
+  }
 
  private:
   struct Program {
