@@ -124,7 +124,6 @@ class Sequencer {
     std::uint64_t sequence = 0;
     TimePoint expiry;
     bool is_heard = false;
-    bool was_share_granted = false;  // To the other clients, between its last two reports.
     std::int64_t waiting_count = 0;  // Of its flows, plus `resuming_count`.
     std::int64_t resuming_count = 0;
     double in_flight = 0;
@@ -200,7 +199,6 @@ class Sequencer {
   std::optional<double> virtual_rate_;
 
   bool owns_all_shares_ = false;
-  TimePoint heard_start_time_;  // Since then, some client has always been heard.
   TimePoint all_heard_time_ = TimePoint::min();
   TimePoint congestion_end_ = TimePoint::min();
   TimePoint session_expiry_ = TimePoint::min();

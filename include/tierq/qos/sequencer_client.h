@@ -150,7 +150,6 @@ class SequencerClient {
     double limit_overdraft = 0;  // What it may use beyond its part of the limit's tokens.
     GrantCounts received;
     Service service;
-    Service silent_service;
     TimePoint release_time = kNever;  // When the tenant's whole rate has paid for the flow's latest release.
     bool has_continuations = false;
     std::optional<float> granted_share;        // From a sequencer.

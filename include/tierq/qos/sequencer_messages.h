@@ -21,13 +21,6 @@ inline constexpr Duration kRefreshInterval = std::chrono::seconds(1);
 struct Service {
   Cost total{};
   Cost reserved{};  // The part of `total` that was admitted under the reservation.
-
-  friend Service operator+(Service left, Service right) {
-    return {left.total + right.total, left.reserved + right.reserved};
-  }
-  friend Service operator-(Service left, Service right) {
-    return {left.total - right.total, left.reserved - right.reserved};
-  }
 };
 
 // Modulo 2^32.
@@ -84,7 +77,6 @@ struct FlowReport {
   std::optional<Duration> first_waiting_timeout;  // Until that request's client gives up, if within a window.
   std::vector<ClassReport> classes;   // By `ClassIndex`. Empty if all its requests are of the default class.
   std::optional<WaitingSlack> slack;  // Only if its next request is about to expire.
-  Service silent_service;             // Released from the client's share in long silences, and not in `service`.
 };
 
 struct FlowGrant {

@@ -25,10 +25,6 @@ bool is_in_range(double value, double max = 1e24) { return value >= 0 && value <
 bool is_in_range(Duration value, double max = 1e15) { return is_in_range(to_double(value), max); }
 bool is_in_range(Rate value) { return is_in_range(Duration(value.nanoseconds_per_second)); }
 
-bool is_valid(const Service& service) {
-  return std::abs(to_double(service.total)) < 2e18 && std::abs(to_double(service.reserved)) < 2e18;
-}
-
 bool is_valid(const ClassRates& rates) {
   return is_in_range(rates.reservation) && is_in_range(rates.limit) && is_in_range(rates.burst, 1e18);
 }
@@ -55,8 +51,8 @@ bool is_valid(const FlowReport& flow) {
   return is_in_range(flow.mean_waiting_price, 1e12) && is_in_range(flow.largest_price, 1e12) &&
          is_in_range(flow.active_share.value_or(0), 1) &&
          is_in_range(flow.first_waiting_timeout.value_or(Duration{})) && is_in_range(flow.first_waiting_price, 1e12) &&
-         is_in_range(flow.in_flight) && is_valid(flow.service) && is_valid(flow.silent_service) &&
-         are_classes_valid(flow.classes);
+         is_in_range(flow.in_flight) && std::abs(to_double(flow.service.total)) < 2e18 &&
+         std::abs(to_double(flow.service.reserved)) < 2e18 && are_classes_valid(flow.classes);
 }
 
 bool is_valid(const SequencerReport& report) {
@@ -107,8 +103,6 @@ std::optional<SequencerReply> Sequencer::process_report(const SequencerReport& r
   }
   Session& session = position->second;
   session.sequence = report.sequence;
-  if (heard_count_ == 0) heard_start_time_ = now;
-  session.was_share_granted = owns_all_shares_ && heard_start_time_ <= session.expiry;
   session.expiry = now + report.timeout;
   session_expiry_ = std::min(session_expiry_, session.expiry);
   set_heard(session, true, now);
@@ -271,11 +265,9 @@ void Sequencer::accept_flow(Session& session, const FlowReport& report, TimePoin
 
   // The true prices of the admitted requests replace the estimates with which they were granted.
   const std::uint32_t sent_count = std::max(flow.granted.total - flow.report.received.total, 1U);
-  Service service = report.service - flow.report.service;
-  if (session.was_share_granted) service = service + report.silent_service - flow.report.silent_service;
-  settle_grants(flow,
-                std::min(1.0, static_cast<double>(report.received.total - flow.report.received.total) / sent_count),
-                service);
+  settle_grants(
+      flow, std::min(1.0, static_cast<double>(report.received.total - flow.report.received.total) / sent_count),
+      {report.service.total - flow.report.service.total, report.service.reserved - flow.report.service.reserved});
   tenant.waiting_price +=
       (report.mean_waiting_price * report.waiting_count) - (flow.report.mean_waiting_price * flow.report.waiting_count);
   add_waiting_count(flow, report.waiting_count - flow.report.waiting_count);

@@ -318,14 +318,11 @@ Feedback SequencerClient::make_feedback(Operation& operation, TimePoint now) {
 
 void SequencerClient::charge_service(Flow& flow, const Operation& operation, Cost price) {
   const bool is_reserved = operation.feedback.is_reserved;
-  // What a client releases in a long silence comes from its shares, which the sequencer may have withheld.
+  // What a client releases in a long silence comes from its shares, which the sequencer has withheld.
   if (!is_silent_ || flow.time - silence_time_ < get_latency_allowance(unit_cost_)) {
     flow.service.total += price;
     if (is_reserved) flow.service.reserved += price;
     if (flow.classes) flow.classes->flows[operation.traffic_class].service += price;
-  } else {
-    flow.silent_service.total += price;
-    if (is_reserved) flow.silent_service.reserved += price;
   }
   if (flow.classes) flow.classes->scheduler.charge_service(operation.traffic_class, price);
   fallback_.charge_service(flow, price, is_reserved ? price : Cost{});
@@ -489,7 +486,6 @@ SequencerReport SequencerClient::make_report(TimePoint now) {
         .first_waiting_price = first != nullptr ? first->price : Cost{}});
     if (first != nullptr && first->expiry < now + kPromiseWindow)
       entry.first_waiting_timeout = std::max(first->expiry, now) - now;
-    entry.silent_service = flow->silent_service;
     entry.slack = find_slack(*flow, now);
     if (flow->classes) report_classes(*flow, entry);
     if (flow->is_policy_known) continue;
@@ -597,7 +593,7 @@ void SequencerClient::start_session() {
   has_unreported_arrival_ = true;
   for (Flow* flow : opened_) {
     flow->received = {};
-    flow->service = flow->silent_service = {};
+    flow->service = {};
     for (std::size_t index = 0; flow->classes && index < kClassIndexCount; ++index)
       flow->classes->flows[index] = {.queue = flow->classes->flows[index].queue};
     flow->is_policy_known = false;

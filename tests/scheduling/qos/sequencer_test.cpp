@@ -40,20 +40,6 @@ TEST(Sequencer, LostMessagesChangeNoShare) {
   expect_weights(model, 2s, 12s, 0.02);
 }
 
-// Each silence is too short for the sequencer to withhold the client's share.
-TEST(Sequencer, AClientWithRepeatedSilencesAddsLittleToAReservation) {
-  SequencerModel model({{.reservation = 10, .weight = 1e-3}, {.weight = 1e3}});
-  model.run_for(2s);
-  for (int cycle = 0; cycle < 25; ++cycle) {
-    model.select_replica = [](std::size_t client) { return client > 0 ? std::optional<std::size_t>(0) : std::nullopt; };
-    model.run_for(380ms);
-    model.select_replica = [](std::size_t) { return 0; };
-    model.run_for(20ms);
-  }
-  EXPECT_GE(model.get_rate(0, 2s, 12s), 10);
-  EXPECT_LE(model.get_rate(0, 2s, 12s), 10.6);
-}
-
 TEST(Sequencer, KeepsReservationsAgainstAnyWeight) {
   SequencerModel model({{.reservation = 15, .weight = 1e-3, .price = 3},
                         {.reservation = 0.005, .weight = 1e-3, .price = 16},

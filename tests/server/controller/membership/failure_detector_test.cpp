@@ -66,6 +66,7 @@ TEST_F(MassFailureTest, AShortPauseOfAThirdNodePostponesNoRepair) {
 
 TEST_F(MassFailureTest, TheLastNodesOfALongOneGetAWholeOutTimeout) {
   run_for(100s, 3);
+  run_for(250ms, 2);  // The third node returns.
   expect_out_after(60s);
 }
 
