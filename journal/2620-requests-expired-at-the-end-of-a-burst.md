@@ -29,6 +29,7 @@ Existing tests rejected three more generous versions:
 - A single request that the reservation could not finish in time was released. That case stays with the older rule, which has an exact clock for it.
 
 **Cost:** a tenant can get 0.4 s of its reservation plus two requests early, and 3% of its reservation in the long run. It repays both from its share by weight.
+Where the disks cannot serve the reservations anyway, that lengthens their queues: seed 110145 went from 8 requests short to 60, although an overfull window stops the advance.
 
 ## What remains
 

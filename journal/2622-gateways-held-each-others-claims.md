@@ -19,6 +19,8 @@ The report's guess was that each gateway holds a part of a price. They held whol
 | Acquire the intervals from the longest to the shortest | A gateway holds nothing in the intervals after the first that it lacks, so there is no cycle. But with small requests, each reply then waited for one more round of claims, and `HoldsUnderAnEqualLimitWhileLatencyVaries` was 0.4% short. |
 | The same, only if nine such requests exceed the shortest interval (chosen) | Smaller ones cannot fill it. All 15 runs hold. |
 
+That also cures the tiny tenants of [2254](2254-figures-of-0.8.0-on-one-machine.md), which reserve 2 and are limited to 5 units/s behind nine gateways: 3 of 10 seeds broke before, and none after. The run with 1,000 nodes was not repeated.
+
 A gateway only lowers its claim, which the protocol always allows, so the model is unchanged.
 
 ## Test
