@@ -15,17 +15,24 @@ Bytes make_end_key() { return get_prefix_end(make_storage_key(KeySpace::kChangeJ
 
 }  // namespace
 
+// A scan also steps over erased entries, so the newest entry determines where the second one ends.
 std::vector<ChangeJournal::Entry> ChangeJournal::load_entries(Storage& storage) {
-  std::vector<Entry> entries;
-  const auto add_entry = [&](std::string_view key, std::string_view value) {
+  const auto read_sequence = [&](std::string_view key, std::string_view /*value*/) {
     key.remove_prefix(sizeof(KeySpace));
-    if (key.size() != sizeof(next_sequence_) || value.size() < sizeof(GroupId) + sizeof(Epoch)) return true;
-    if (entries.empty()) next_sequence_ = ~consume_key_part<std::uint64_t>(key) + 1;
+    if (key.size() == sizeof(next_sequence_)) next_sequence_ = ~consume_key_part<std::uint64_t>(key) + 1;
+    return false;
+  };
+  const Bytes prefix = make_storage_key(KeySpace::kChangeJournal);
+  storage.scan(prefix, make_end_key(), read_sequence).IgnoreError();
+
+  std::vector<Entry> entries;
+  const auto add_entry = [&](std::string_view /*key*/, std::string_view value) {
+    if (value.size() < sizeof(GroupId) + sizeof(Epoch)) return true;
     entries.push_back(
         {.stored_interval = {consume_key_part<GroupId>(value), consume_key_part<Epoch>(value)}, .key = Bytes(value)});
-    return entries.size() < kMaxLoadedCount;
+    return true;
   };
-  storage.scan(make_storage_key(KeySpace::kChangeJournal), make_end_key(), add_entry).IgnoreError();
+  storage.scan(prefix, get_successor(make_entry_key(get_first_loaded_sequence())), add_entry).IgnoreError();
   std::ranges::reverse(entries);
   return entries;
 }
@@ -40,9 +47,9 @@ void ChangeJournal::stage_entry(WriteBatch& batch, MembershipInterval stored_int
 }
 
 void ChangeJournal::stage_truncation(WriteBatch& batch, bool is_retained) {
-  const std::uint64_t previous_sequence = std::exchange(truncation_sequence_, next_sequence_);
-  const std::uint64_t end_sequence =
-      std::max(is_retained ? 0 : previous_sequence, next_sequence_ - std::min(next_sequence_, kMaxLoadedCount));
+  const std::uint64_t previous_sequence =
+      std::exchange(newest_sequence_, std::max<std::uint64_t>(next_sequence_, 1) - 1);
+  const std::uint64_t end_sequence = std::max(is_retained ? 0 : previous_sequence, get_first_loaded_sequence());
   if (end_sequence <= first_sequence_) return;
   first_sequence_ = end_sequence;
   batch.erase_range(make_entry_key(end_sequence - 1), make_end_key());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <string_view>
 #include <vector>
@@ -13,8 +14,8 @@ namespace tierq {
 // have all restarted find their differences without a scan. A missing or stale entry only costs that scan.
 class ChangeJournal {
  public:
-  // A start reads at most this many entries: about 20 s of a node's commits at peak load.
-  static constexpr std::uint64_t kMaxLoadedCount = 65'536;
+  // A start reads at most this many entries, in one event: about 5 s of a node's commits at peak load.
+  static constexpr std::uint64_t kMaxLoadedCount = 16'000;
 
   struct Entry {
     MembershipInterval stored_interval;
@@ -26,13 +27,18 @@ class ChangeJournal {
 
   void stage_entry(WriteBatch& batch, MembershipInterval stored_interval, std::string_view key);
 
-  // Erases the entries from before the previous call. With `is_retained`, only those that no start would read.
+  // Erases the entries from before the previous call. With `is_retained`, only those that no start would read. The
+  // newest entry always stays.
   void stage_truncation(WriteBatch& batch, bool is_retained);
 
  private:
+  [[nodiscard]] std::uint64_t get_first_loaded_sequence() const {
+    return next_sequence_ - std::min(next_sequence_, kMaxLoadedCount);
+  }
+
   std::uint64_t first_sequence_ = 0;  // No earlier entry is stored.
   std::uint64_t next_sequence_ = 0;
-  std::uint64_t truncation_sequence_ = 0;  // `next_sequence_` at the last `stage_truncation`.
+  std::uint64_t newest_sequence_ = 0;  // Of the newest entry at the last `stage_truncation`.
 };
 
 }  // namespace tierq
