@@ -1,7 +1,10 @@
 #pragma once
 
+#include <cstdint>
 #include <deque>
+#include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "server/controller/membership/failure_detector.h"
@@ -9,9 +12,21 @@
 namespace tierq {
 
 // Holds down a node whose process keeps falling silent, until it has sent heartbeats without a gap for its hold time.
-// A node is held down only while the cluster has no other fault that it could compensate for.
+// A node is held down only while the cluster has no other fault that it could compensate for, apart from one more node
+// that is held down.
 class FlapDamper {
  public:
+  // What the next leader needs to go on counting a node's outages.
+  struct Outages {
+    std::uint8_t count = 0;
+    Duration last_age{};  // Since the start of the latest one.
+  };
+
+  [[nodiscard]] Outages describe_outages(NodeId node) const;
+
+  // Call before the first `advance_time`. A flapping node that is not up starts its hold time anew.
+  void adopt_outages(const ClusterMap& map, NodeId node, Outages outages);
+
   // Call after `FailureDetector::advance_time`.
   void advance_time(const ClusterMap& map, const FailureDetector& detector, Duration elapsed);
 
@@ -29,7 +44,9 @@ class FlapDamper {
     bool is_held_down = false;
     std::deque<Duration> outage_times;  // The starts of the latest outages, oldest first.
     Duration last_silent_time{};
-    Epoch checked_epoch = 0;  // The last map whose groups were found not to need the node.
+
+    // The last map whose groups were found not to need the node, and the nodes that were held down then.
+    std::pair<Epoch, std::set<NodeId>> checked_state;
 
     [[nodiscard]] Duration get_hold_time() const;
   };

@@ -109,6 +109,7 @@ void MapManager::adopt_observations(const NodeObservations& observations) {
       detector_.set_earlier_silence(id, observation.downtime + detector_.get_down_timeout());
     }
     detector_.adopt_silence(id, observation.silence);
+    flap_damper_.adopt_outages(get_map(), id, observation.outages);
   }
 }
 
@@ -119,8 +120,9 @@ NodeObservations MapManager::make_observations() const {
     const NodeInfo& node = get_map().nodes[id];
     if (node.address.empty()) continue;
     observations.push_back({id, node.process_id, reports_.get_write_count(id), detector_.describe_silence(id)});
-    if (get_map().is_upgrade_finalized() && get_liveness(node) == Liveness::kDown)
-      observations.back().downtime = get_downtime(id);
+    if (!get_map().is_upgrade_finalized()) continue;
+    if (get_liveness(node) == Liveness::kDown) observations.back().downtime = get_downtime(id);
+    observations.back().outages = flap_damper_.describe_outages(id);
   }
   return observations;
 }

@@ -5,6 +5,7 @@
 
 #include "control/placement/cluster_map.h"
 #include "server/controller/membership/failure_detector.h"
+#include "server/controller/membership/flap_damper.h"
 
 namespace tierq {
 
@@ -17,7 +18,8 @@ struct NodeObservation {
   bool is_unreachable = false;  // See `NodeProber`.
 
   wire::Format4Marker format4_marker;
-  Duration downtime{};  // Of a node that is down but not out. Only once the upgrade is finalized.
+  Duration downtime{};          // Of a node that is down but not out. Only once the upgrade is finalized.
+  FlapDamper::Outages outages;  // Only once the upgrade is finalized.
 };
 
 using NodeObservations = std::vector<NodeObservation>;

@@ -93,6 +93,34 @@ TEST_F(FlapDamperTest, FailureOfADiskEndsTheHold) {
   EXPECT_TRUE(wait_until([&] { return get_node().up; }, 500ms));
 }
 
+TEST_F(FlapDamperTest, TwoFlappingNodesAreBothHeldUntilAThirdFails) {
+  start_cluster(14);
+  const auto cause_outages_in_turn = [&](int count) {
+    for (int index = 0; index < count; ++index) {
+      cause_outages(1, 2s);
+      nodes_[4].process->pause();
+      simulator_.run_for(1500ms);
+      nodes_[4].process->resume();
+      simulator_.run_for(500ms);
+    }
+  };
+  cause_outages_in_turn(kFreeOutageCount + 2);
+  const Epoch epoch = get_map().epoch;
+  cause_outages_in_turn(4);
+  EXPECT_EQ(get_map().epoch, epoch);
+  kill_node(nodes_[7]);
+  EXPECT_TRUE(wait_until([&] { return get_node().up && get_map().nodes[4].up; }, 1300ms));
+}
+
+TEST_F(FlapDamperTest, ANewLeaderContinuesTheHold) {
+  start_cluster(12);
+  cause_outages(kFreeOutageCount + 3);
+  kill_controller(wait_for_leader());
+  cause_outages(2);
+  EXPECT_FALSE(get_node().up);
+  EXPECT_TRUE(wait_until([&] { return get_node().up; }, 3min));
+}
+
 TEST_F(FlapDamperTest, ClusterOfTenNodesHoldsNoneDown) {
   start_cluster(10);
   cause_outages(kFreeOutageCount + 5);
