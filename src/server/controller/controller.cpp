@@ -332,6 +332,9 @@ class ControllerProcess final : public Controller {
           }
         },
         rpc::Access::kClusterOrAdmin);
+    server_.set_close_handler([this](rpc::SessionId session_id) {
+      if (Leader* leader = terms_.find_leader()) leader->get_confirmer().record_disconnection(session_id);
+    });
     register_recovery_handler<control::Heartbeat>(
         rpc::Access::kCluster, [this](control::Heartbeat heartbeat, const auto& responder) {
           if (heartbeat.was_answered) terms_.record_contact();
@@ -348,7 +351,8 @@ class ControllerProcess final : public Controller {
           }
           MapManager& maps = get_leader().get_maps();
           const TimePoint plan_time = maps.get_plan_time();
-          const std::uint64_t confirmation_id = get_leader().get_confirmer().record_heartbeat(heartbeat);
+          const std::uint64_t confirmation_id =
+              get_leader().get_confirmer().record_heartbeat(heartbeat, responder.get_session_id());
           const LeaseGrantor::Lease lease = get_leader().get_leases().record_heartbeat(heartbeat, runtime_.now());
           Result<control::Heartbeat::Reply> reply = maps.handle_heartbeat(std::move(heartbeat));
           if (reply.ok()) {

@@ -15,9 +15,15 @@ TEST_F(ConfirmedStatusTest, IsHealthyWhileEveryNodeRuns) {
 }
 
 TEST_F(ConfirmedStatusTest, ShowsANodeThatHasJustStopped) {
-  kill_node(3);
+  kill_node(3, CrashKind::kPowerLoss);  // It closes no connection.
   ASSERT_TRUE(is_redundant(fetch_status()));
   EXPECT_FALSE(is_redundant(fetch_confirmed_status()));
+}
+
+TEST_F(ConfirmedStatusTest, EndpointsShowAStoppedNodeAtOnce) {
+  kill_node(0);
+  run_for(100ms);
+  EXPECT_FALSE(is_redundant(cluster_->get_controller(cluster_->find_leader().value()).get_status().value()));
 }
 
 TEST_F(ConfirmedStatusTest, ShowsANodeThatStoppedBeforeANewLeaderCanListItAsDown) {

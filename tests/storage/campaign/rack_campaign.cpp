@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "net/rpc/call.h"
@@ -67,14 +68,22 @@ class RackLossRun {
  private:
   CampaignResult summarize_run(const Status& status) { return summarize_history(cluster_, client_, status, result_); }
 
+  // The status covers the writes that were acknowledged before its request. The writers have stopped, so only a
+  // pending write can replace one of those.
   Status check_unnamed_racks() {
+    std::map<std::uint32_t, Version> earlier_versions;
+    const auto read_key_record = [&](std::uint32_t key) {
+      return read_newest_record(make_tenant_key(tenant_, RegisterClient::get_key_name(key)));
+    };
+    for (const std::uint32_t key : client_.list_pending_keys()) earlier_versions[key] = read_key_record(key).version;
     const Result<ClusterStatus> status = simulator_.run_task(cluster_.get_admin().get_confirmed_status());
     if (!status.ok()) return status.status();
     named_racks_ = status->outlook.rack.value_or(RackOutlook{}).unprotected_racks;
     for (std::uint32_t key = 0; key < kKeyCount; ++key) {
-      const std::string name = RegisterClient::get_key_name(key);
-      if (!read_newest_record(make_tenant_key(tenant_, name)).exists) continue;
-      if (Status result = check_object(name); !result.ok()) return result;
+      const Record record = read_key_record(key);
+      const auto earlier = earlier_versions.find(key);
+      if (!record.exists || (earlier != earlier_versions.end() && earlier->second != record.version)) continue;
+      if (Status result = check_object(RegisterClient::get_key_name(key)); !result.ok()) return result;
     }
     return absl::OkStatus();
   }

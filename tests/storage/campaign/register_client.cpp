@@ -35,6 +35,12 @@ void RegisterClient::start_workers(std::size_t gateway, std::size_t worker_count
   if (extra_step_) cluster_.get_gateway_process(gateway).spawn(run_extra_worker(gateway, generation_));
 }
 
+std::set<std::uint32_t> RegisterClient::list_pending_keys() const {
+  std::set<std::uint32_t> keys;
+  for (const auto& [index, request] : pending_) keys.insert(attempts_[index].key);
+  return keys;
+}
+
 void RegisterClient::start_writers(std::size_t gateway) {
   for (const bool is_slow : {false, true})
     cluster_.get_gateway_process(gateway).spawn(run_writer(gateway, generation_, is_slow));

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "bench/history/attempt.h"
@@ -58,6 +59,9 @@ class RegisterClient {
 
   // Fails if a key's history is not linearizable, a payload was wrong, or a request was not answered by its deadline.
   [[nodiscard]] Status check_history() const;
+
+  // The keys of the requests that have not been answered.
+  [[nodiscard]] std::set<std::uint32_t> list_pending_keys() const;
 
   [[nodiscard]] const std::vector<history::Attempt>& get_attempts() const { return attempts_; }
   [[nodiscard]] std::uint32_t get_key_count() const { return key_count_; }

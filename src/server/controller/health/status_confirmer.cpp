@@ -50,15 +50,20 @@ void StatusConfirmer::start_round() {
   }
 }
 
-std::uint64_t StatusConfirmer::record_heartbeat(const control::Heartbeat& heartbeat) {
+std::uint64_t StatusConfirmer::record_heartbeat(const control::Heartbeat& heartbeat, rpc::SessionId session_id) {
   detect_pause();
   const NodeId node = heartbeat.identity.id;
   const std::uint64_t id = heartbeat.confirmation_id.value_or(last_id_);
   if (node < map_.nodes.size() && map_.nodes[node].process_id == heartbeat.process_id && id <= last_id_) {
     nodes_.resize(map_.nodes.size(), {.heartbeat_time = start_time_});
-    nodes_[node] = {std::max(nodes_[node].confirmed_id, id), runtime_.now()};
+    nodes_[node] = {std::max(nodes_[node].confirmed_id, id), runtime_.now(), session_id};
   }
   return last_id_;
+}
+
+void StatusConfirmer::record_disconnection(rpc::SessionId session_id) {
+  const auto state = std::ranges::find(nodes_, session_id, &NodeState::session_id);
+  if (state != nodes_.end()) state->is_disconnected = true;
 }
 
 void StatusConfirmer::finish_requests() {
@@ -77,8 +82,9 @@ std::uint32_t StatusConfirmer::count_overdue_nodes() const {
   std::uint32_t count = 0;
   for (std::size_t node = 0; node < map_.nodes.size(); ++node) {
     const NodeState state = get_state(node);
-    if (map_.nodes[node].up && (state.confirmed_id < pause_id_ || runtime_.now() - state.heartbeat_time > kTimeout))
-      ++count;
+    const bool is_overdue =
+        state.is_disconnected || state.confirmed_id < pause_id_ || runtime_.now() - state.heartbeat_time > kTimeout;
+    if (map_.nodes[node].up && is_overdue) ++count;
   }
   return count;
 }

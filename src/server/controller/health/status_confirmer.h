@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "control/client/messages.h"
+#include "net/rpc/server.h"
 
 namespace tierq {
 
@@ -24,7 +25,10 @@ class StatusConfirmer {
   void add_request(Callback callback);
 
   // Returns the `confirmation_id` for the reply.
-  std::uint64_t record_heartbeat(const control::Heartbeat& heartbeat);
+  std::uint64_t record_heartbeat(const control::Heartbeat& heartbeat, rpc::SessionId session_id);
+
+  // A node whose last heartbeat came on that connection is overdue until its next one.
+  void record_disconnection(rpc::SessionId session_id);
 
   // Runs the callbacks that are due. Call it after the heartbeats' reports have been stored, at least every 100 ms.
   void finish_requests();
@@ -43,6 +47,8 @@ class StatusConfirmer {
   struct NodeState {
     std::uint64_t confirmed_id = 0;
     TimePoint heartbeat_time;
+    std::optional<rpc::SessionId> session_id;
+    bool is_disconnected = false;
   };
 
   std::uint64_t make_id();
