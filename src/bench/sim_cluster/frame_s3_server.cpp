@@ -62,7 +62,9 @@ class FrameConnection final : public http::Exchange {
   }
 
   [[nodiscard]] const http::RequestHead& get_request() const override { return request_; }
-  [[nodiscard]] TimePoint get_arrival_time() const override { return arrival_time_; }
+  [[nodiscard]] TimePoint get_arrival_time(TimePoint pause_start_time) const override {
+    return std::min(arrival_time_, pause_start_time);
+  }
 
   Task<Result<std::size_t>> read_body(std::span<char> buffer) override {
     if (reader_.get_unread_size() == 0) co_return 0;

@@ -63,7 +63,15 @@ class ClientConnection final : public Exchange {
   }
 
   [[nodiscard]] const RequestHead& get_request() const override { return request_; }
-  [[nodiscard]] TimePoint get_arrival_time() const override { return arrival_time_; }
+
+  // The kernel dates only the latest packet, so input after the header hides its age. So does a TLS handshake.
+  [[nodiscard]] TimePoint get_arrival_time(TimePoint pause_start_time) const override {
+    if (arrival_time_ <= pause_start_time) return arrival_time_;
+    const bool is_exact = arrival_time_ != kNever && (is_reused_ || !stream_.is_encrypted()) && !request_.chunked &&
+                          unread_size_ == request_.content_length.value_or(0) && input_.size() == 0 &&
+                          !stream_.has_input();
+    return is_exact ? arrival_time_ : pause_start_time;
+  }
 
   void set_cpu_account(TenantId account) override { stream_.set_tenant(account); }
 
@@ -175,7 +183,8 @@ class ClientConnection final : public Exchange {
   }
 
   Task<Status> read_head() {
-    state_.is_between_requests = parser_ && input_.size() == 0;
+    is_reused_ = parser_.has_value();
+    state_.is_between_requests = is_reused_ && input_.size() == 0;
     parser_.emplace(request_, request_storage_);
     request_.method = {};
     request_.chunked = keep_alive_ = continue_pending_ = false;
@@ -276,6 +285,7 @@ class ClientConnection final : public Exchange {
   std::optional<std::uint64_t> unsent_size_;  // Of the response body, once the head has been sent.
   bool continue_pending_ = false;
   bool keep_alive_ = false;
+  bool is_reused_ = false;
   bool is_cancellable_ = false;  // The current request.
   bool is_reading_body_ = false;
   int repetition_count_ = 0;

@@ -62,8 +62,9 @@ class Exchange {
   // Valid until the exchange ends.
   [[nodiscard]] virtual const RequestHead& get_request() const = 0;
 
-  // A time by which the request had reached this machine. It may have waited since for its turn to be read.
-  [[nodiscard]] virtual TimePoint get_arrival_time() const { return kNever; }
+  // A time by which the request had reached this machine. It may have waited since for its turn to be read. It is at
+  // most `pause_start_time`, that of a pause of this process which has just ended, unless it is known to be later.
+  [[nodiscard]] virtual TimePoint get_arrival_time(TimePoint pause_start_time) const { return pause_start_time; }
 
   // Call once the request has proved the key of `tenant`, whose shares the connection then uses. Fails as busy if the
   // tenant has its whole share of the connections.

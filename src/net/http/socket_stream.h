@@ -36,6 +36,8 @@ class SocketStream : private EventSource {
   // Whether bytes have arrived, even if the event loop has not reported them yet.
   [[nodiscard]] bool has_input() const;
 
+  [[nodiscard]] bool is_encrypted() const { return tls_ != nullptr; }
+
   // Waits until `read_some` is likely to succeed.
   Task<Status> wait_for_input();
 

@@ -19,14 +19,31 @@ JobClaimer::JobClaimer(Runtime& runtime, JobKind kind, JobEnvironment environmen
     : runtime_(runtime), kind_(kind), environment_(std::move(environment)), handlers_(std::move(handlers)) {}
 
 Task<> JobClaimer::run_round(std::vector<TenantId> tenants) {
-  if (thread_id_ == 0) thread_id_ = runtime_.get_random().draw_bits() | 1U;
   if (environment_.list_tenants) std::ranges::copy(environment_.list_tenants(), std::back_inserter(tenants));
   std::ranges::sort(tenants);
   tenants.erase(std::ranges::unique(tenants).begin(), tenants.end());
   std::erase_if(ownership_start_times_,
                 [&](const auto& entry) { return !std::ranges::binary_search(tenants, entry.first); });
+  co_await claim_tenants(tenants);
+}
+
+void JobClaimer::start_claim(TenantId tenant) {
+  early_tenants_.insert(tenant);
+  if (early_claims_.is_empty()) early_claims_.spawn(run_early_claims());
+}
+
+Task<> JobClaimer::run_early_claims() {
+  while (!early_tenants_.empty()) {
+    const std::vector<TenantId> tenants(early_tenants_.begin(), early_tenants_.end());
+    early_tenants_.clear();
+    co_await claim_tenants(tenants);
+  }
+}
+
+Task<> JobClaimer::claim_tenants(std::span<const TenantId> tenants) {
+  if (thread_id_ == 0) thread_id_ = runtime_.get_random().draw_bits() | 1U;
   for (std::size_t first = 0; first < tenants.size(); first += kBatchSize)
-    co_await claim_batch(std::span(tenants).subspan(first, std::min(kBatchSize, tenants.size() - first)));
+    co_await claim_batch(tenants.subspan(first, std::min(kBatchSize, tenants.size() - first)));
 }
 
 Task<> JobClaimer::claim_batch(std::span<const TenantId> tenants) {

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -45,7 +46,12 @@ class JobClaimer {
   // Call about every half hour. It covers `tenants` and all listed ones, and waits while there is no leader.
   Task<> run_round(std::vector<TenantId> tenants);
 
+  // Claims the job of `tenant` without waiting for the next round.
+  void start_claim(TenantId tenant);
+
  private:
+  Task<> run_early_claims();
+  Task<> claim_tenants(std::span<const TenantId> tenants);
   Task<> claim_batch(std::span<const TenantId> tenants);
   Task<std::vector<TenantId>> send_claims(control::ClaimJobs request);
 
@@ -57,6 +63,8 @@ class JobClaimer {
   TimePoint start_time_ = runtime_.now();
   std::uint64_t thread_id_ = 0;
   std::map<TenantId, TimePoint> ownership_start_times_;
+  std::set<TenantId> early_tenants_;
+  TaskScope early_claims_;  // Has at most one task.
 };
 
 }  // namespace tierq::s3

@@ -112,10 +112,7 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
                                     std::string_view request_id) {
   Result<Request> request = Request::parse(exchange.get_request(), domains_);
   if (!request.ok()) co_return request.status();
-  // The exchange may not know the arrival, or miss a pause during which the request's body went on arriving.
-  const auto get_arrival_time = [&] {
-    return std::min(exchange.get_arrival_time(), runtime_.now() - objects_.get_recent_pause());
-  };
+  const auto get_arrival_time = [&] { return exchange.get_arrival_time(runtime_.now() - objects_.get_recent_pause()); };
   if (request->get_head().method == "OPTIONS") {
     const Status status =
         co_await check_preflight(*request, authenticator_, access_, heartbeat.get_common_head(), get_arrival_time());

@@ -33,7 +33,7 @@ class EchoHandler final : public Handler {
 
   Task<> handle_exchange(Exchange& exchange) override {
     std::string text(exchange.get_request().target);
-    arrival_time = exchange.get_arrival_time();
+    arrival_time = exchange.get_arrival_time(pause_start_time);
     for (const Field& field : exchange.get_request().fields) {
       if (field.name == "interim") exchange.start_interim_responses();
       if (field.name != "tenant") continue;
@@ -61,6 +61,7 @@ class EchoHandler final : public Handler {
   }
 
   TimePoint arrival_time;  // Of the latest request.
+  TimePoint pause_start_time = kNever;
   int blocked_count = 0;
   bool is_blocking = true;
 
@@ -299,6 +300,19 @@ TEST_F(HttpServerTest, TheArrivalTimeOfARequestPrecedesItsWaitToBeRead) {
     EXPECT_LT(handler.arrival_time, resume_time - 100ms);
     EXPECT_GT(handler.arrival_time, send_time - 300ms);
   }
+}
+
+TEST_F(HttpServerTest, OnlyARequestOfUnknownAgeIsDatedFromTheStartOfAPause) {
+  handler.pause_start_time = read_boot_clock() - 1h;
+  const auto client = open_connection();
+  for (int index = 0; index < 2; ++index) {
+    ASSERT_TRUE(client->try_write_all("GET /late HTTP/1.1\r\n\r\n"));
+    receive_text(*client, "/late");
+    EXPECT_GT(handler.arrival_time, handler.pause_start_time);
+  }
+  ASSERT_TRUE(client->try_write_all("PUT /late HTTP/1.1\r\nContent-Length: 1\r\n\r\nx"));
+  receive_text(*client, "/latex");
+  EXPECT_EQ(handler.arrival_time, handler.pause_start_time);
 }
 
 using KnownIssueHttpServer = HttpServerTest;

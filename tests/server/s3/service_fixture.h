@@ -68,6 +68,7 @@ class ServiceFixture {
 
   // No call may be in progress on the gateway.
   void restart_gateway(std::size_t gateway);
+  void stop_gateway(std::size_t gateway) { gateways_.at(gateway).reset(); }
 
   [[nodiscard]] std::size_t count_keys(std::string_view prefix);
 

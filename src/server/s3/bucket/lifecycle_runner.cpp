@@ -152,7 +152,7 @@ LifecycleRunner::LifecycleRunner(Runtime& runtime, ObjectService& objects, Bucke
       buckets_(buckets),
       collector_(collector),
       claimer_(runtime, JobKind::kConfigurationListing, std::move(jobs),
-               {std::bind_front(&LifecycleRunner::get_job_state, this),
+               {std::bind_front(&LifecycleRunner::take_job_state, this),
                 std::bind_front(&LifecycleRunner::handle_job_decision, this)}) {
   tasks_.spawn(schedule_listings());
 }
@@ -161,8 +161,13 @@ LifecycleRunner::LifecycleRunner(Runtime& runtime, ObjectService& objects, Bucke
 void LifecycleRunner::schedule_pass(TenantId tenant, const Bytes& key, Version version) {
   TenantState& state = start_tenant(tenant);
   state.new_rule_keys.insert(key);
-  Version& own_version = state.observations[key].own_version;
-  own_version = std::max(own_version, version);
+  const auto [entry, is_new] = state.observations.try_emplace(key);
+  entry->second.own_version = std::max(entry->second.own_version, version);
+  // Only a job that has an owner is taken over when its gateway is lost.
+  if (is_new) {
+    state.needs_owner = true;
+    claimer_.start_claim(tenant);
+  }
 }
 
 LifecycleRunner::TenantState& LifecycleRunner::start_tenant(TenantId tenant) {
@@ -179,10 +184,11 @@ Task<> LifecycleRunner::schedule_listings() {
   }
 }
 
-JobClaimer::JobState LifecycleRunner::get_job_state(TenantId tenant) const {
+JobClaimer::JobState LifecycleRunner::take_job_state(TenantId tenant) {
   const auto entry = tenants_.find(tenant);
   if (entry == tenants_.end()) return {};
-  return {.has_state = true, .has_failed = entry->second.has_failed};
+  TenantState& state = entry->second;
+  return {.needs_run = std::exchange(state.needs_owner, false), .has_state = true, .has_failed = state.has_failed};
 }
 
 Task<> LifecycleRunner::handle_job_decision(TenantId tenant, bool is_granted) {

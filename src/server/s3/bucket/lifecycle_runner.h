@@ -44,6 +44,7 @@ class LifecycleRunner {
   struct TenantState {
     explicit TenantState(Runtime& runtime) : changed(runtime) {}
 
+    bool needs_owner = false;  // It watches rules that the job's owner may not know.
     bool needs_listing = false;
     bool has_failed = false;  // The last step lacked a group.
     std::map<Bytes, Observation> observations;
@@ -53,7 +54,7 @@ class LifecycleRunner {
 
   TenantState& start_tenant(TenantId tenant);
   Task<> schedule_listings();
-  [[nodiscard]] JobClaimer::JobState get_job_state(TenantId tenant) const;
+  JobClaimer::JobState take_job_state(TenantId tenant);
   Task<> handle_job_decision(TenantId tenant, bool is_granted);
   Task<> run_tenant(TenantId tenant, TenantState& state);
   Task<Status> list_configurations(TenantStore& store, TenantState& state);

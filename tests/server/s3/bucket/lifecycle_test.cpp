@@ -305,6 +305,19 @@ TEST_F(LifecycleTest, AnotherGatewayFinishesAPassThroughFaults) {
   EXPECT_EQ(count_keys("o"), 0);
 }
 
+TEST(LifecycleOwnerTest, AnotherGatewayWatchesNewRulesWhoseGatewayIsLost) {
+  for (const Duration lifetime : {1s, 3600s}) {
+    ServiceFixture fixture;
+    fixture.simulator.run_for(2h);  // The listings after the gateways' starts have found nothing.
+    ASSERT_EQ(fixture.get_outcome(make_rule_call(std::string("<Filter/>") + kPastDate)), "200");
+    fixture.simulator.run_for(lifetime);
+    fixture.stop_gateway(0);
+    ASSERT_EQ(fixture.run_call({"PUT", "/bucket/key", "data"}, 1).status, 200);
+    fixture.simulator.run_for(2h + kLifecycleInterval + 1min);
+    EXPECT_EQ(fixture.count_keys("o"), 0) << lifetime / 1s;
+  }
+}
+
 TEST_F(LifecycleTest, AFailedDeleteDelaysAPassOnlyBriefly) {
   put_objects(60);
   int delete_count = 0;

@@ -175,6 +175,17 @@ TEST_F(MultipartTest, ExpiresAbandonedUploads) {
   EXPECT_EQ(count_keys(""), 1);
 }
 
+// The seeds shift the sweeps of the two gateways against each other.
+TEST(UploadExpiryTest, AnUploadLosesNoAgeBetweenGateways) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    ServiceFixture fixture(seed);
+    const std::string upload = fixture.simulator.run_task(fixture.create_upload("/bucket/key"));
+    fixture.run_call({"PUT", ServiceFixture::get_part_target(upload, 1), "data"});
+    fixture.simulator.run_for(kUploadLifetime + kCollectionTime);
+    EXPECT_EQ(fixture.count_keys(""), 1) << seed;
+  }
+}
+
 TEST_F(MultipartTest, ExpiresAnUploadWithoutParts) {
   run_call({"DELETE", "/bucket/other"});
   simulator.run_task(create_upload("/bucket/key"));
