@@ -99,7 +99,7 @@ class SequencerClient {
     bool is_at_limit = false;    // The limit itself delays the tenant, and not only a queue that exceeds its tokens.
     bool is_backlogged = false;  // Of the tenant, over all clients.
   };
-  [[nodiscard]] const FlowStatus& get_flow_status(TenantId tenant) const { return flows_.at(tenant).status; }
+  [[nodiscard]] const FlowStatus& get_flow_status(TenantId tenant) const;
 
   // By `ClassIndex`. Empty if the tenant has never had classes.
   [[nodiscard]] std::span<const ClassStatus> get_class_statuses(TenantId tenant) const;
@@ -156,6 +156,15 @@ class SequencerClient {
     OperationQueue& get_queue(ClassIndex index) { return classes ? classes->flows[index].queue : queue; }
   };
 
+  // The arguments of the last `set_tenant` of a tenant that has had no operation. A flow is much larger.
+  struct IdleTenant {
+    TenantRates rates;
+    std::uint64_t policy_version = 0;
+    TimePoint time;
+    std::vector<ClassRates> classes;
+  };
+
+  Flow& find_or_add_flow(TenantId tenant);
   void update_flow(Flow& flow, TimePoint now);
   [[nodiscard]] double get_granted_share(const Flow& flow) const;
   [[nodiscard]] static bool is_active(const Flow& flow, TimePoint now);
@@ -202,7 +211,8 @@ class SequencerClient {
 
   // Never iterated. A removed tenant's entry stays, because its operations in flight refer to it.
   std::unordered_map<TenantId, Flow> flows_;
-  std::vector<Flow*> opened_;  // Those that have had an operation.
+  std::unordered_map<TenantId, IdleTenant> idle_tenants_;  // Never iterated.
+  std::vector<Flow*> opened_;                              // Those that have had an operation.
   std::vector<Flow*> changed_;
   std::vector<Operation*> granted_;                       // In reverse order.
   TagHeap<Flow, &Flow::class_timer_index> class_timers_;  // Only while the sequencer is silent.

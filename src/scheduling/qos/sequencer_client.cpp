@@ -26,7 +26,12 @@ constexpr double kMaxLimitOverdraftFraction = 1.0 / 32;
 
 void SequencerClient::set_tenant(TenantId tenant, const TenantRates& rates, std::uint64_t version, TimePoint now,
                                  std::span<const ClassRates> classes) {
-  Flow& flow = flows_[tenant];
+  const auto entry = flows_.find(tenant);
+  if (entry == flows_.end()) {
+    idle_tenants_[tenant] = {rates, version, now, {classes.begin(), classes.end()}};
+    return;
+  }
+  Flow& flow = entry->second;
   if (flow.is_opened) update_flow(flow, now);
   flow.tenant = tenant;
   flow.rates = rates;
@@ -36,8 +41,25 @@ void SequencerClient::set_tenant(TenantId tenant, const TenantRates& rates, std:
   if (flow.is_opened) record_change(flow);
 }
 
+SequencerClient::Flow& SequencerClient::find_or_add_flow(TenantId tenant) {
+  const auto [entry, is_new] = flows_.try_emplace(tenant);
+  if (is_new) {
+    const IdleTenant& idle = idle_tenants_.at(tenant);
+    set_tenant(tenant, idle.rates, idle.policy_version, idle.time, idle.classes);
+    idle_tenants_.erase(tenant);
+  }
+  return entry->second;
+}
+
+const SequencerClient::FlowStatus& SequencerClient::get_flow_status(TenantId tenant) const {
+  static constexpr FlowStatus kIdleStatus;
+  const auto entry = flows_.find(tenant);
+  return entry != flows_.end() ? entry->second.status : kIdleStatus;
+}
+
 std::vector<Operation*> SequencerClient::remove_tenant(TenantId tenant, TimePoint now) {
   std::vector<Operation*> operations;
+  if (idle_tenants_.erase(tenant) > 0) return operations;
   for (ClassIndex index = 0; index < kClassIndexCount; ++index) {
     while (Operation* operation = flows_.at(tenant).get_queue(index).get_first()) {
       operations.push_back(operation);
@@ -156,7 +178,7 @@ bool SequencerClient::has_room() const {
 }
 
 void SequencerClient::enqueue(Operation& operation, TimePoint now) {
-  Flow& flow = flows_.at(operation.tenant);
+  Flow& flow = find_or_add_flow(operation.tenant);
   update_flow(flow, now);
   flow.recent_price = get_recent_price(flow, now) + to_double(operation.price);
   flow.active_time = flow.arrival_time = now;

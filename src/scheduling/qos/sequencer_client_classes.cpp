@@ -8,7 +8,11 @@
 namespace tierq::qos {
 
 std::span<const SequencerClient::ClassStatus> SequencerClient::get_class_statuses(TenantId tenant) const {
-  const Flow& flow = flows_.at(tenant);
+  static constexpr std::array<ClassStatus, kClassIndexCount> kIdleStatuses{};
+  const auto entry = flows_.find(tenant);
+  if (entry == flows_.end())
+    return idle_tenants_.at(tenant).classes.empty() ? std::span<const ClassStatus>() : kIdleStatuses;
+  const Flow& flow = entry->second;
   return flow.classes ? flow.classes->statuses : std::span<const ClassStatus>();
 }
 

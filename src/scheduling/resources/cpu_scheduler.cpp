@@ -81,7 +81,12 @@ CpuScheduler::CpuScheduler(Runtime& runtime, ShortageListener listener)
 }
 
 void CpuScheduler::set_tenant(TenantId tenant, Tier tier, double reservation, double weight) {
-  TenantState& state = tenants_[tenant];
+  const auto entry = tenants_.find(tenant);
+  if (entry == tenants_.end()) {
+    idle_tenants_[tenant] = {tier, reservation, weight, runtime_.now()};
+    return;
+  }
+  TenantState& state = entry->second;
   const std::size_t level = reservation > 0 ? static_cast<std::size_t>(tier) : kSpareLevel;
   if (level != state.reserved.level) {
     const bool is_waiting = state.reserved.is_linked();
@@ -96,6 +101,16 @@ void CpuScheduler::set_tenant(TenantId tenant, Tier tier, double reservation, do
   state.credit_time = runtime_.now();
 }
 
+CpuScheduler::TenantState& CpuScheduler::find_or_add_state(TenantId tenant) {
+  const auto [entry, is_new] = tenants_.try_emplace(tenant);
+  if (!is_new) return entry->second;
+  if (const auto idle = idle_tenants_.extract(tenant)) {
+    set_tenant(tenant, idle.mapped().tier, idle.mapped().reservation, idle.mapped().weight);
+    entry->second.credit_time = idle.mapped().time;
+  }
+  return entry->second;
+}
+
 void CpuScheduler::set_peer_count(std::size_t count) {
   start_budget_ = std::clamp(kCostPerPeer * static_cast<int>(count), kPassBudget, kMaxPassBudget);
   reserved_window_.set_peer_count(count);
@@ -103,6 +118,7 @@ void CpuScheduler::set_peer_count(std::size_t count) {
 }
 
 void CpuScheduler::remove_tenant(TenantId tenant) {
+  idle_tenants_.erase(tenant);
   const auto entry = tenants_.find(tenant);
   if (entry != tenants_.end() && !entry->second.reserved.is_linked() && !entry->second.spare.is_linked()) {
     tenants_.erase(entry);
@@ -110,14 +126,14 @@ void CpuScheduler::remove_tenant(TenantId tenant) {
 }
 
 void CpuScheduler::record_reserved_work(TenantId tenant, Duration cost) {
-  Duration& credit = tenants_[tenant].credit;
+  Duration& credit = find_or_add_state(tenant).credit;
   credit = std::min(credit + (kInheritedCostFactor * cost), kMaxCredit);
 }
 
 // Steps that ran without waiting were not charged either.
 void CpuScheduler::charge_spare_share(TenantId tenant, Duration cost) {
   if (queued_count_ == 0 || cost <= Duration::zero()) return;
-  Flow& flow = tenants_[tenant].spare;
+  Flow& flow = find_or_add_state(tenant).spare;
   if (!flow.is_linked()) return;
   unlink_flow(flow);
   flow.tag += to_seconds(cost) / flow.weight;
@@ -164,7 +180,7 @@ void CpuScheduler::charge_step(const Step& step, std::size_t level) {
 }
 
 CpuScheduler::Flow& CpuScheduler::classify_step(const Step& step) {
-  TenantState& tenant = tenants_[step.tenant];
+  TenantState& tenant = find_or_add_state(step.tenant);
   if (step.priority != Priority::kInherited)
     return step.priority == Priority::kReserved ? tenant.reserved : tenant.spare;
   if (tenant.reservation > 0) {

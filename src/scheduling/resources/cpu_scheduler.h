@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/node_hash_map.h>
 
 #include <array>
@@ -146,12 +147,21 @@ class CpuScheduler {
     TimePoint credit_time;
   };
 
+  // The arguments of the last `set_tenant` of a tenant that has had no step. Its state is much larger.
+  struct IdleTenant {
+    Tier tier{};
+    double reservation = 0;
+    double weight = 1;
+    TimePoint time;
+  };
+
   struct Level {
     double virtual_time = 0;
     TimePoint report_time;
     std::array<boost::intrusive::multiset<Flow>, 2> flows;  // Those with waiting steps, by `set_index`.
   };
 
+  TenantState& find_or_add_state(TenantId tenant);
   [[nodiscard]] bool has_budget(const Step& step, std::size_t level);
   void update_pass();
   [[nodiscard]] bool is_paced(const Step& step, std::size_t level) const;
@@ -177,6 +187,7 @@ class CpuScheduler {
   const LoopMeter& loop_meter_;
   ShortageListener listener_;
   absl::node_hash_map<TenantId, TenantState> tenants_;
+  absl::flat_hash_map<TenantId, IdleTenant> idle_tenants_;
   std::array<Level, kAnonymousLevel + 1> levels_;
 
   // The waiting socket steps that are not reserved, oldest first.

@@ -6,7 +6,7 @@ import subprocess
 import time
 import unittest
 
-from harness import HOST, KIB, PROGRAM, TmpfsTest, expect_failure, map_concurrently, run_program
+from harness import HOST, KIB, PROGRAM, TmpfsTest, map_concurrently, run_program
 
 
 class ConfigurationTest(TmpfsTest):
@@ -27,7 +27,6 @@ class ConfigurationTest(TmpfsTest):
         path = self.write_tenant_file(range(14_000), 4)
         self.assert_command_succeeds(self.start_cluster(), "tenant", "apply", path, "--timeout", "60s")
 
-    @expect_failure
     def test_a_gateway_with_65000_tenants_stays_within_its_memory_bound(self):
         cluster = self.start_cluster(node={"disks_per_node": 12}, gateway={"threads": 8})
         for first in range(0, 65_000, 5000):

@@ -1,23 +1,9 @@
-#if __has_feature(address_sanitizer)
-#include <sanitizer/allocator_interface.h>
-#else
-#include <malloc.h>
-#endif
-
 #include "bench/load/payload.h"
 #include "server/node/cluster_fixture.h"
+#include "support/heap_size.h"
 
 namespace tierq {
 namespace {
-
-// Of all simulated processes together.
-std::size_t get_heap_bytes() {
-#if __has_feature(address_sanitizer)
-  return __sanitizer_get_current_allocated_bytes();
-#else
-  return mallinfo2().uordblks + mallinfo2().hblkhd;
-#endif
-}
 
 class BackgroundTest : public ClusterFixture {
  protected:
