@@ -3,6 +3,7 @@
 #include "control/client/tenant_table.h"
 #include "net/rpc/server.h"
 #include "server/node/node_state.h"
+#include "server/node/service/listing_queue.h"
 #include "server/node/service/lookup_queue.h"
 #include "server/node/service/shard_service.h"
 #include "server/node/service/version_allocations.h"
@@ -31,7 +32,7 @@ class RecordService {
 
   [[nodiscard]] std::optional<Bytes> find_uncached_key(std::string_view key) const;
   [[nodiscard]] Result<Membership*> find_voter(GroupId group, Epoch group_epoch) const;
-  // With `accepts_joining`, the joining member of a moving slot counts as a voter too.
+  // With `accepts_joining`, a joining member counts as a voter too.
   [[nodiscard]] Result<Membership*> find_key_voter(std::string_view key, Epoch group_epoch, bool accepts_joining) const;
   [[nodiscard]] Status check_committable(const CommitRecord& request, Version latest) const;
 
@@ -41,6 +42,7 @@ class RecordService {
   VersionAllocations claims_;
   const TenantTable& tenants_;
   LookupQueue spare_lookups_{node_.runtime};
+  ListingQueue listings_{node_};
 };
 
 }  // namespace tierq
