@@ -22,8 +22,8 @@ because it counted as current every node that was up in the restored map.
 
 A first criterion was "the group cannot get five sources". It would have let one old copy pass for a survivor beside six emptied members, so only waiting copies count.
 
-Snapshots that were taken one stopped node at a time (tools-5) get the same treatment: after the recovery on an empty etcd the status names the older copies, and a second `recover` accepts them.
-The first does not, because nobody has told the operator yet that it would give up writes.
+Snapshots that were taken one stopped node at a time (tools-5) are older copies by the newest volume's map. If the backup shows that *all* volumes were restored, the recovery accepts them at once.
+Otherwise the status names them afterwards, and a second `recover` accepts them. The first does not, because nobody has told the operator yet that it would give up writes. The test is `NewerBackupTest.ServesFromSnapshotsThatWereTaken*`.
 
 ## Tests
 `NewerEtcdTest.*`. Two of them guard the refusals: the current volumes serve again without a recovery, and no recovery accepts four copies. `test_a_cluster_starts_from_staggered_snapshots` runs real processes.

@@ -13,7 +13,7 @@ The cause had been noticed during the [work on newer snapshots of etcd](2563-a-s
 ## A backup of an idle leader disabled every bucket's configuration (tools-2)
 A leader advances the epoch while all nodes are down. A backup from that time was later than every volume, so the recovery took the volumes for restored, and disabled all ACLs, CORS rules and lifecycle rules, with only a line in a log.
 
-Refusing such a backup was rejected, since it is valid, and an outage is when an operator wants one. The recovery now compares the last epoch in which every group has *served*. The log has that value only as of its last epoch, so the leader updates it in the backup.
+Refusing such a backup was rejected, since it is valid, and an outage is when an operator wants one. The first fix compared the last epoch in which every group has *served*, which [was too little](2573-four-holes-in-the-fixes-of-restores-and-rollouts.md). The backup now has the epoch that each node has stored.
 `recover` prints when it disables the configurations.
 
 ## Tests

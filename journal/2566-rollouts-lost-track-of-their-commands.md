@@ -9,7 +9,7 @@
 | Two rollouts stopped four nodes. | One relied on the other's maintenance, which the other then ended. | A maintenance has an owner, and each rollout starts and ends its own. |
 
 ## Options
-- Repeating every interrupted command is simplest, but one that has succeeded has left its machine rebooting, so the repetition fails. An outer shell therefore records the success with the node's `boot_epoch`.
+- Repeating every interrupted command is simplest, but one that has succeeded has left its machine rebooting, so the repetition fails. An outer shell therefore records the exit code with the node's `boot_epoch`.
 - One rollout at a time, enforced by the leader, needs no stored field. But a new leader would not know the holder, and an operator's maintenance can end at any time too.
 
 The owner is a field that 0.7.0 skips. With a leader of that release, or the format of 0.6.0, a rollout has no owner id, and relies on an existing maintenance as before.

@@ -82,7 +82,7 @@ class SequencerClient {
   [[nodiscard]] const Backlog& get_backlog() const { return backlog_; }
   [[nodiscard]] std::size_t get_queued_count() const { return queued_count_; }
 
-  [[nodiscard]] std::size_t get_resuming_count(TenantId tenant) const { return flows_.at(tenant).load.resuming_count; }
+  [[nodiscard]] std::size_t get_resuming_count(TenantId tenant) const;
 
   // As `SequencerReply::excess_waiting_count`. Zero once a silence has outlasted the sequencer's memory of the client.
   [[nodiscard]] std::int32_t get_excess_queued_count() const { return excess_queued_count_; }

@@ -23,6 +23,7 @@ namespace {
 
 // Field numbers of /proc/PID/stat, from proc(5).
 constexpr std::size_t kStateField = 3;
+constexpr std::size_t kSessionField = 6;
 constexpr std::size_t kStartTimeField = 22;
 constexpr std::size_t kResidentPagesField = 24;
 
@@ -111,6 +112,32 @@ std::optional<Process> Process::find_by_identity(const std::string& identity) {
   Process process(pid);
   if (process.identity_ != identity || !process.is_running()) return std::nullopt;
   return process;
+}
+
+// The kernel reuses no pid while a session has it as its id. A later leader with that pid is in a session of its own.
+std::optional<Process> Process::find_session_member(const std::string& identity) {
+  const std::vector<std::string> fields = absl::StrSplit(identity, ' ');
+  if (fields.size() != 3 || !Process(getpid()).identity_.ends_with(fields[2])) return std::nullopt;
+  const std::string leader_start_time = read_stat_field("/proc/" + fields[0], kStartTimeField);
+  if (!leader_start_time.empty() && leader_start_time != fields[1]) return std::nullopt;
+  std::optional<Process> oldest;
+  std::uint64_t oldest_start_time = 0;
+  std::error_code error;
+  for (const std::filesystem::path& directory : std::filesystem::directory_iterator("/proc", error)) {
+    pid_t pid = 0;
+    std::uint64_t start_time = 0;
+    if (directory.filename() == fields[0] || !absl::SimpleAtoi(directory.filename().string(), &pid) ||
+        read_stat_field(directory, kSessionField) != fields[0] ||
+        !absl::SimpleAtoi(read_stat_field(directory, kStartTimeField), &start_time) ||
+        (oldest && start_time >= oldest_start_time)) {
+      continue;
+    }
+    if (Process process(pid); !process.identity_.empty() && process.is_running()) {
+      oldest = std::move(process);
+      oldest_start_time = start_time;
+    }
+  }
+  return oldest;
 }
 
 void Process::send_signal(int number, std::int64_t value) const {

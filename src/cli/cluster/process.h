@@ -29,6 +29,9 @@ class Process {
   // Returns the process whose `get_identity` returned `identity`, if it still runs.
   static std::optional<Process> find_by_identity(const std::string& identity);
 
+  // Returns the oldest other process in the session of the one with `identity`, which need not run any more.
+  static std::optional<Process> find_session_member(const std::string& identity);
+
   // The pid, the start time and the kernel's boot id.
   [[nodiscard]] const std::string& get_identity() const { return identity_; }
   [[nodiscard]] pid_t get_pid() const { return pid_; }

@@ -1,3 +1,4 @@
+#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
@@ -98,8 +99,8 @@ class RolloutDirectory {
   FileDescriptor lock_;
 };
 
-// The node's labels reach the shell as values of variables, so no part of them is parsed as code. After a success, an
-// outer shell writes the node's `boot_epoch` to `result_file`, because the rollout may have been interrupted.
+// The node's labels reach the shell as values of variables, so no part of them is parsed as code. An outer shell
+// writes the node's `boot_epoch` and the exit code to `result_file`, because the rollout may have been interrupted.
 std::vector<std::string> make_arguments(const std::string& command, const NodeStatus& node,
                                         const std::filesystem::path& result_file) {
   std::string host = node.info.address.substr(0, node.info.address.rfind(':'));
@@ -112,38 +113,40 @@ std::vector<std::string> make_arguments(const std::string& command, const NodeSt
           "TIERQ_NODE_ZONE=" + node.info.zone,
           "/bin/sh",
           "-c",
-          R"(/bin/sh -c -- "$1" && echo "$2" > "$3")",
+          R"(/bin/sh -c -- "$1"; echo "$2 $?" > "$3")",
           "sh",
           command,
           std::to_string(node.info.boot_epoch),
           result_file.string()};
 }
 
-Task<Status> wait_for_exit(Runtime& runtime, Process& process, NodeId node, std::filesystem::path log_file,
-                           TimePoint deadline) {
-  while (process.is_running()) {
-    if (runtime.now() >= deadline) {
-      co_return absl::DeadlineExceededError(
-          fmt::format("the command for node {} still runs as process {}; its output is in {}", node, process.get_pid(),
-                      log_file.string()));
-    }
-    co_await sleep_for(runtime, kExitPollInterval);
-  }
-  co_return absl::OkStatus();
-}
-
+// Waits for the node's last command. It has ended once its outer shell has written the result. If that shell was
+// killed, any process of its session may be the command.
 Task<Status> wait_for_command(Runtime& runtime, const RolloutDirectory& directory, NodeId node, Epoch boot_epoch,
                               TimePoint deadline) {
-  const std::string identity = config::read_file(directory.get_node_file(node, "process"), kKiB).value_or("");
-  if (std::optional<Process> process = Process::find_by_identity(identity)) {
-    const Status status =
-        co_await wait_for_exit(runtime, *process, node, directory.get_node_file(node, "log"), deadline);
-    if (!status.ok()) co_return status;
+  const auto read_node_file = [&](std::string_view extension) {
+    return config::read_file(directory.get_node_file(node, extension), kKiB).value_or("");
+  };
+  const std::string identity = read_node_file("process");
+  const std::string log_file = directory.get_node_file(node, "log").string();
+  for (;; co_await sleep_for(runtime, kExitPollInterval)) {
+    std::optional<Process> process = Process::find_by_identity(identity);
+    const bool is_late = runtime.now() >= deadline;
+    if (process ? is_late : read_node_file("result").empty()) {
+      if (std::optional<Process> member = Process::find_session_member(identity)) process = std::move(member);
+    }
+    if (!process) break;
+    if (is_late) {
+      co_return absl::DeadlineExceededError(fmt::format(
+          "the command for node {} still runs as process {}; its output is in {}", node, process->get_pid(), log_file));
+    }
   }
-  const std::string result = config::read_file(directory.get_node_file(node, "result"), kKiB).value_or("");
-  co_return result == fmt::format("{}\n", boot_epoch)
-      ? absl::OkStatus()
-      : absl::AbortedError(fmt::format("the command for node {} has not succeeded", node));
+  const std::pair<std::string, std::string> result = absl::StrSplit(read_node_file("result"), absl::ByAnyChar(" \n"));
+  const bool has_result = result.first == std::to_string(boot_epoch);
+  if (has_result && result.second == "0") co_return absl::OkStatus();
+  co_return absl::AbortedError(fmt::format("the command for node {} {}; its output is in {}", node,
+                                           has_result ? "exited with code " + result.second : "has left no exit code",
+                                           log_file));
 }
 
 // A command has its own session, so that an interrupted rollout leaves no installation half done.
@@ -152,18 +155,15 @@ Task<Status> run_command(Runtime& runtime, const RolloutDirectory& directory, st
   // The operator may have deleted the state of the rollout that started an earlier one.
   Status status = co_await wait_for_command(runtime, directory, node.id, node.info.boot_epoch, deadline);
   if (absl::IsDeadlineExceeded(status)) co_return status;
-  const std::filesystem::path log_file = directory.get_node_file(node.id, "log");
+  const std::filesystem::path result_file = directory.get_node_file(node.id, "result");
+  if (status = config::write_private_file(result_file, ""); !status.ok()) co_return status;
   Result<Process> process = Process::spawn(
-      {.arguments = make_arguments(command, node, directory.get_node_file(node.id, "result")), .log_file = log_file});
+      {.arguments = make_arguments(command, node, result_file), .log_file = directory.get_node_file(node.id, "log")});
   if (!process.ok()) co_return process.status();
-  const Status write_status =
-      config::write_private_file(directory.get_node_file(node.id, "process"), process->get_identity());
-  status = co_await wait_for_exit(runtime, *process, node.id, log_file, deadline);
-  if (!status.ok()) co_return status;
-  const int exit_code = process->get_exit_code().value_or(-1);
-  if (exit_code == 0) co_return write_status;
-  co_return absl::AbortedError(fmt::format("the command for node {} exited with code {}; its output is in {}", node.id,
-                                           exit_code, log_file.string()));
+  status = config::write_private_file(directory.get_node_file(node.id, "process"), process->get_identity());
+  while (process->is_running() && runtime.now() < deadline) co_await sleep_for(runtime, kExitPollInterval);
+  co_return status.ok() ? co_await wait_for_command(runtime, directory, node.id, node.info.boot_epoch, deadline)
+                        : status;
 }
 
 void print_progress(const RolloutProgress& progress, Duration elapsed, bool json) {

@@ -60,6 +60,11 @@ const SequencerClient::FlowStatus& SequencerClient::get_flow_status(TenantId ten
   return entry != flows_.end() ? entry->second.status : kIdleStatus;
 }
 
+std::size_t SequencerClient::get_resuming_count(TenantId tenant) const {
+  const auto entry = flows_.find(tenant);
+  return entry != flows_.end() ? entry->second.load.resuming_count : 0;
+}
+
 std::vector<Operation*> SequencerClient::remove_tenant(TenantId tenant, TimePoint now) {
   std::vector<Operation*> operations;
   if (idle_tenants_.erase(tenant) > 0) return operations;
@@ -102,7 +107,8 @@ void SequencerClient::record_change(Flow& flow) {
 }
 
 void SequencerClient::refresh_flow_status(TenantId tenant) {
-  if (Flow& flow = flows_.at(tenant); flow.is_opened && !flow.is_changed) record_change(flow);
+  const auto entry = flows_.find(tenant);
+  if (entry != flows_.end() && entry->second.is_opened && !entry->second.is_changed) record_change(entry->second);
 }
 
 bool SequencerClient::is_active(const Flow& flow, TimePoint now) {

@@ -406,6 +406,21 @@ TEST_F(CliTest, TheConfigCheckRefusesAnExpiredCertificate) {
   EXPECT_THAT(output, HasSubstr("certificate.pem\" has expired"));
 }
 
+TEST_F(CliTest, RolloutWaitsForACommandWhoseOuterShellWasKilled) {
+  ASSERT_EQ(run_script("tierq cluster up --directory \"$DIR\" --nodes 9 --gateways 1 --config small.toml"), 0)
+      << output;
+  write_file("blocked", "");
+  const std::string rollout =
+      R"(tierq rollout --directory "$DIR" --max-downtime 2s --exec 'echo $$ >> pids; kill -9 $PPID;
+                                 while test -e blocked; do sleep 0.1; done')";
+  for (const std::string flags : {"", " --resume"}) {
+    EXPECT_EQ(run_script(rollout + flags), 1);
+    const std::string pids = config::read_file(directory.get_path() / "pids", kKiB).value_or("\n");
+    EXPECT_THAT(output, HasSubstr("still runs as process " + pids.substr(0, pids.size() - 1) + ";"));
+  }
+  std::filesystem::remove(directory.get_path() / "blocked");
+}
+
 TEST_F(CliTest, RolloutStopsAndResumesAndPassesLabelsAsText) {
   ASSERT_EQ(run_script("tierq cluster up --directory \"$DIR\" --nodes 11 --gateways 1 --config small.toml"), 0)
       << output;

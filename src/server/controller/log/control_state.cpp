@@ -154,9 +154,9 @@ void ControlState::update_quotas() {
     tenant_feed_.set_attachment({tenants_.get_version(), std::move(data)});
 }
 
-Bytes ControlState::encode_snapshot(Epoch served_epoch) const {
+Bytes ControlState::encode_snapshot(std::vector<Epoch> stored_epochs) const {
   StateHistory history = history_;
-  history.map_lineage.served_version = std::max<std::uint64_t>(history.map_lineage.served_version, served_epoch);
+  history.stored_epochs = std::move(stored_epochs);
   return wire::encode(StateSnapshot{encode_map(map_), tenants_.make_snapshot(), flags_, request_ids_, maintenance_,
                                     std::move(history), removed_tenants_,
                                     SettingsChange{repair_overrides_, placement_settings_, list_terms()}});

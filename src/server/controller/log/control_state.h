@@ -33,6 +33,9 @@ struct StateHistory {
   Lineage map_lineage;
   Lineage tenant_lineage;
   std::optional<std::string> rollback_evidence;
+
+  wire::Format4Marker format4_marker;
+  std::vector<Epoch> stored_epochs;  // Only in a backup: the last one that each node has reported as durable, or 0.
 };
 
 // A tenant that an operator has removed, and whose keys may still be stored. Only this record permits deleting them.
@@ -89,11 +92,11 @@ class ControlState final : public LogSink {
   bool apply_snapshot(std::string_view snapshot) override;
   void reset_state() override;
 
-  // `served_epoch` raises the snapshot's `Lineage::served_version`, which the log has only as of its last epoch.
-  [[nodiscard]] Bytes encode_snapshot(Epoch served_epoch = 0) const;
+  [[nodiscard]] Bytes encode_snapshot(std::vector<Epoch> stored_epochs = {}) const;
 
   // kDataLoss once a process has shown a version that this state lacks, until a recovery.
   [[nodiscard]] Status check_no_rollback() const;
+  [[nodiscard]] const std::optional<std::string>& get_rollback_evidence() const { return history_.rollback_evidence; }
 
   [[nodiscard]] const ClusterMap& get_map() const { return map_; }
   [[nodiscard]] const TenantTable& get_tenants() const { return tenants_; }

@@ -32,16 +32,16 @@ bool OlderCopyTable::is_waiting(NodeId node) const {
          map_.nodes[node].process_id != entry->second.process_id;
 }
 
-std::map<NodeId, std::uint64_t> OlderCopyTable::list_restored_processes() const {
-  std::map<NodeId, std::uint64_t> processes;
-  if (entries_.size() < kGroupMajority) return processes;
+std::set<NodeId> OlderCopyTable::list_restored_nodes() const {
+  std::set<NodeId> nodes;
+  if (entries_.size() < kGroupMajority) return nodes;
   for (const Group& group : map_.groups) {
     if (count_members(group, [&](NodeId node) { return is_waiting(node); }) < kGroupMajority) continue;
     for (const DiskId disk : group.disks) {
-      if (is_waiting(disk.node)) processes[disk.node] = entries_.at(disk.node).process_id;
+      if (is_waiting(disk.node)) nodes.insert(disk.node);
     }
   }
-  return processes;
+  return nodes;
 }
 
 bool OlderCopyTable::is_cluster_restored() const {
@@ -56,7 +56,7 @@ std::optional<std::string> OlderCopyTable::describe_copies() const {
   if (nodes.empty()) return std::nullopt;
   return fmt::format("nodes {} hold older copies of their volumes, and wait. Mount their current volumes, or {}",
                      fmt::join(nodes, ", "),
-                     list_restored_processes().empty()
+                     list_restored_nodes().empty()
                          ? "start the other nodes"
                          : "run `tierq recover` to give up the writes that only those volumes have");
 }

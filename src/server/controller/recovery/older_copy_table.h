@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "control/client/messages.h"
@@ -20,8 +21,8 @@ class OlderCopyTable {
   void record_heartbeat(const control::Heartbeat& heartbeat, const ReportTable& reports);
   void clear_entries() { entries_.clear(); }
 
-  // The process id of each node that is in a group whose majority has older copies.
-  [[nodiscard]] std::map<NodeId, std::uint64_t> list_restored_processes() const;
+  // Those that are in a group whose majority has older copies.
+  [[nodiscard]] std::set<NodeId> list_restored_nodes() const;
 
   // Whether the other nodes hold fewer than `kMinSurvivorCount` slots of the mean group.
   [[nodiscard]] bool is_cluster_restored() const;

@@ -36,7 +36,8 @@ Result<StateSnapshot> decode_backup(std::string_view input) {
 Result<control::ReadBackup::Reply> RecoveryService::read_backup(const control::ReadBackup& request) {
   if (request.offset == 0) {
     if (Status status = detector_.check_confirmed(); !status.ok()) return status;
-    const Bytes snapshot = state_.encode_snapshot(state_.get_map().has_format4() ? detector_.find_served_epoch() : 0);
+    const Bytes snapshot =
+        state_.encode_snapshot(state_.get_map().has_format4() ? detector_.list_stored_epochs() : std::vector<Epoch>());
     download_ = wire::encode(Backup{std::string(kBackupFormat), compute_crc32c(snapshot), snapshot});
     download_id_ = client_.get_runtime().get_random().draw_bits();
   }
@@ -168,7 +169,8 @@ Task<> RecoveryService::run_recovery(control::RecoverState request) {
   if (incarnation_id_ == 0) incarnation_id_ = client_.get_runtime().get_random().draw_bits() | 1U;
   RecoveryInput input{.snapshots = {decode_snapshot(state_.encode_snapshot()).value_or(StateSnapshot())},
                       .node_addresses = detector_.get_node_addresses(),
-                      .restored_processes = detector_.get_older_copies().list_restored_processes(),
+                      .process_ids = detector_.get_process_ids(),
+                      .restored_nodes = detector_.list_accepted_copies(),
                       .allow_missing_nodes = request.allow_missing_nodes,
                       .replace_keys = request.replace_keys,
                       .scope = request.scope,

@@ -14,6 +14,9 @@ namespace {
 // Every process repeats its request, so a suspicion that is dropped comes again.
 constexpr std::size_t kMaxSuspicionCount = 64;
 
+// The log stores this text, and a later leader compares it.
+constexpr std::string_view kOlderCopiesEvidence = "an operator has accepted older copies of the nodes' volumes";
+
 std::string describe_gap(std::string_view unit, const FeedCursor& cursor, const FeedHistory& history) {
   return cursor.version > history.version
              ? fmt::format("has seen {} {}, but the state ends at {}", unit, cursor.version, history.version)
@@ -35,6 +38,7 @@ void RollbackDetector::start_term(const MapManager& maps) {
   refused_slot_count_ = 0;
   stored_versions_.clear();
   node_addresses_.clear();
+  process_ids_.clear();
   older_copies_.clear_entries();
 }
 
@@ -74,6 +78,7 @@ Status RollbackDetector::check_node(const control::Heartbeat& heartbeat) {
   const StoreState& store = heartbeat.identity.store;
   const ClusterMap& map = state_.get_map();
   node_addresses_[id] = heartbeat.identity.address;
+  process_ids_[id] = heartbeat.process_id;
   const StoredTenants stored =
       heartbeat.report.stored_tenants.value_or(StoredTenants{state_.get_tenant_feed().get_history().get_cursor()});
   Claim claim{fmt::format("node {}", id), heartbeat.map_cursor, stored.cursor, stored.max_tenant_id};
@@ -177,8 +182,7 @@ Status RollbackDetector::check_current() const {
 }
 
 std::optional<std::string> RollbackDetector::find_recovery_reason() const {
-  if (const auto processes = older_copies_.list_restored_processes(); !processes.empty())
-    return fmt::format("nodes {} hold older copies of their volumes", fmt::join(std::views::keys(processes), ", "));
+  if (!older_copies_.list_restored_nodes().empty()) return std::string(kOlderCopiesEvidence);
   const auto is_counted = [&](NodeId node) { return is_dissenting(node); };
   const bool are_others_outnumbered =
       refused_volumes_.size() >= kMinSurvivorCount && confirming_nodes_.size() < kMinSurvivorCount;
@@ -234,15 +238,26 @@ Status RollbackDetector::check_adoptable(NodeId node) const {
       node, kMinSurvivorCount));
 }
 
-Epoch RollbackDetector::find_served_epoch() const {
+// After any other evidence, no command has named the copies, so the operator may not know of them.
+std::set<NodeId> RollbackDetector::list_accepted_copies() const {
+  return state_.get_rollback_evidence() == kOlderCopiesEvidence ? older_copies_.list_restored_nodes()
+                                                                : std::set<NodeId>();
+}
+
+std::vector<Epoch> RollbackDetector::list_stored_epochs() const {
   const ClusterMap& map = maps_->get_map();
-  const ReportTable& reports = maps_->get_reports();
   std::vector<Epoch> stored_epochs(map.nodes.size());
   for (std::size_t node = 0; node < stored_epochs.size(); ++node) {
-    if (const NodeReport* report = reports.find_report(static_cast<NodeId>(node)))
+    if (const NodeReport* report = maps_->get_reports().find_report(static_cast<NodeId>(node)))
       stored_epochs[node] = std::max(report->stored_map_epoch.value_or(0), map.creation_epoch);
   }
-  const std::vector<SlotSet> synced_slots = reports.list_synced_slots();
+  return stored_epochs;
+}
+
+Epoch RollbackDetector::find_served_epoch() const {
+  const ClusterMap& map = maps_->get_map();
+  const std::vector<Epoch> stored_epochs = list_stored_epochs();
+  const std::vector<SlotSet> synced_slots = maps_->get_reports().list_synced_slots();
   Epoch served_epoch = map.groups.empty() ? 0 : map.epoch;
   for (GroupId id = 0; id < map.groups.size() && served_epoch != 0; ++id) {
     std::array<Epoch, kGroupSize> epochs{};

@@ -81,6 +81,12 @@ class RollbackDetector {
   // they are a majority of a group.
   [[nodiscard]] std::optional<std::string> find_recovery_reason() const;
 
+  // The nodes whose older copies a recovery accepts. Empty unless an operator has stopped the cluster for those.
+  [[nodiscard]] std::set<NodeId> list_accepted_copies() const;
+
+  // By node, the last epoch that it has reported as durable in this term, or 0.
+  [[nodiscard]] std::vector<Epoch> list_stored_epochs() const;
+
   // The last epoch that a voting majority of every group has stored, or 0 if a group has no such majority.
   [[nodiscard]] Epoch find_served_epoch() const;
 
@@ -95,8 +101,9 @@ class RollbackDetector {
   // the ones with a `refusal`, and describes the first other one.
   std::optional<std::string> judge_claims(const std::vector<Claim>& claims);
 
-  // The addresses of the nodes that have sent a heartbeat in this term, registered or not.
+  // Of the nodes that have sent a heartbeat in this term, registered or not.
   [[nodiscard]] const std::map<NodeId, std::string>& get_node_addresses() const { return node_addresses_; }
+  [[nodiscard]] const std::map<NodeId, std::uint64_t>& get_process_ids() const { return process_ids_; }
   [[nodiscard]] const std::map<NodeId, RefusedVolume>& get_refused_volumes() const { return refused_volumes_; }
   [[nodiscard]] const OlderCopyTable& get_older_copies() const { return older_copies_; }
 
@@ -120,6 +127,7 @@ class RollbackDetector {
   std::size_t refused_slot_count_ = 0;          // Of the dissenting nodes.
   std::vector<std::uint64_t> stored_versions_;  // Of the tenant table, by node id.
   std::map<NodeId, std::string> node_addresses_;
+  std::map<NodeId, std::uint64_t> process_ids_;
   OlderCopyTable older_copies_{runtime_, state_.get_map()};
 };
 

@@ -18,6 +18,7 @@
 #include "net/rpc/call.h"
 #include "server/controller/membership/membership.h"
 #include "server/controller/recovery/node_survey.h"
+#include "server/controller/recovery/restored_volumes.h"
 #include "server/controller/recovery/volume_history.h"
 #include "server/controller/tenants/tenant_planner.h"
 
@@ -215,7 +216,7 @@ class Recovery {
   // that those were restored, and would have the controllers refuse them all as older copies. The same holds for a
   // later one in etcd, once that has shown the restore.
   Task<Status> select_map() {
-    const Sources first_sources = input_.restored_processes.empty() ? Sources::kAllButBackup : Sources::kNodes;
+    const Sources first_sources = input_.restored_nodes.empty() ? Sources::kAllButBackup : Sources::kNodes;
     for (const Sources sources : {first_sources, Sources::kAll}) {
       map_ = {};
       const std::optional<Candidate> source = select_candidate(FeedKind::kMap, sources);
@@ -323,6 +324,8 @@ class Recovery {
     for (Tenant tenant : std::views::values(members.table.get_tenants())) {
       if (!table_.is_removed(tenant.id)) continue;
       if (table_.find_by_name(tenant.name) != nullptr) tenant.name = make_unused_name(tenant.id);
+      // Any change beside the removal may have revoked a key.
+      if (tenant_history_.version > version + 1) replace_tenant_keys(tenant);
       kept_ids_.insert(tenant.id);
       state_.kept_tenants.push_back(tenant.name);
       tenants.changed.push_back(std::move(tenant));
@@ -337,6 +340,12 @@ class Recovery {
     std::string name = fmt::format("recovered-{}", id);
     while (table_.find_by_name(name) != nullptr) name += '_';
     return name;
+  }
+
+  void replace_tenant_keys(Tenant& tenant) {
+    generate_keys(tenant, client_.get_runtime());
+    tenant.added_keys.clear();
+    state_.rekeyed_tenants.push_back(tenant.name);
   }
 
   // Makes a table that may lack acknowledged changes safe to use: no key stays valid, and a tenant whose id has another
@@ -360,11 +369,7 @@ class Recovery {
       });
       tenants.last_id = std::max(tenants.last_id, other.table.get_last_id());
     }
-    for (Tenant& tenant : tenants.changed) {
-      generate_keys(tenant, client_.get_runtime());
-      tenant.added_keys.clear();
-      state_.rekeyed_tenants.push_back(tenant.name);
-    }
+    for (Tenant& tenant : tenants.changed) replace_tenant_keys(tenant);
     table_ = {};
     table_.apply_delta(tenants);
     co_return absl::OkStatus();
@@ -476,30 +481,19 @@ class Recovery {
     }
   }
 
-  // The map then names a process that has the volume's tag, and that never ran. So no write count applies to it.
+  // The map then names, for each restored volume, a process that has the volume's tag and that never ran. So the volume
+  // is no older copy, and no write count applies to it.
   void accept_restored_volumes() {
-    for (const auto& [node, process_id] : input_.restored_processes) {
-      if (node < map_.nodes.size() && survey_.get_members().contains(node))
-        map_.nodes[node].process_id = process_id & kProcessTagMask;
+    const StateHistory backup =
+        !snapshots_.empty() && is_backup(*snapshots_.back()) ? snapshots_.back()->get_history() : StateHistory();
+    const RestoredVolumes volumes(survey_.get_members(), backup, input_.restored_nodes);
+    for (const NodeId node : volumes.list_accepted_nodes()) {
+      if (node < map_.nodes.size() && !map_.nodes[node].address.empty())
+        map_.nodes[node].process_id = input_.process_ids.at(node) & kProcessTagMask;
     }
-  }
-
-  // Older copies, or a backup by which the groups have served under a later map than any node has, show that volumes
-  // were restored. A group may then have earlier states of its keys, as after an abandonment, such as a lifecycle rule
-  // or an ACL that has been revoked.
-  void mark_restored_groups() {
-    std::uint64_t version = 0;
-    for (const auto& [node, replicas] : survey_.get_members())
-      version = std::max(version, replicas.store.map_cursor.version);
-    const auto is_later_backup = [&](const StateSnapshot* snapshot) {
-      return is_backup(*snapshot) && get_history(*snapshot, FeedKind::kMap).lineage.served_version > version;
-    };
-    const bool has_later_backup = std::ranges::any_of(snapshots_, is_later_backup);
-    if (!map_.is_upgrade_finalized()) return;
-    const auto is_restored = [&](NodeId node) { return has_later_backup || input_.restored_processes.contains(node); };
     for (Group& group : map_.groups) {
-      // Any `kMinSurvivorCount` current members have every acknowledged record.
-      if (kGroupSize - count_members(group, is_restored) >= kMinSurvivorCount) continue;
+      if (!map_.is_upgrade_finalized() || !volumes.may_have_earlier_records(group)) continue;
+      // As after an abandonment, this disables a lifecycle rule or an ACL that may have been revoked.
       state_.has_restored_groups = true;
       group.abandonment_epoch = map_.epoch;
       group.abandoned_tombstone_epoch = map_.tombstone_epoch;
@@ -526,7 +520,6 @@ class Recovery {
     restore_terms(state_.snapshot);
     declare_lost_nodes();
     accept_restored_volumes();
-    mark_restored_groups();
     // The repetition of a request whose change the recovered table lacks must not succeed without it.
     if (!is_ancestor(state_.snapshot) || !kept_ids_.empty()) state_.snapshot.request_ids.clear();
     // Processes that the recovery has not heard may have seen the split.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -14,7 +15,8 @@ namespace tierq {
 struct RecoveryInput {
   std::vector<StateSnapshot> snapshots;  // The controllers' own state, and then a backup if there is one.
   std::map<NodeId, std::string> node_addresses;
-  std::map<NodeId, std::uint64_t> restored_processes;  // Their volumes become current, although they are older copies.
+  std::map<NodeId, std::uint64_t> process_ids;  // Of the same nodes.
+  std::set<NodeId> restored_nodes;              // Their volumes become current, although they are older copies.
   bool allow_missing_nodes = false;
   bool replace_keys = false;
   RecoveryScope scope;

@@ -1,3 +1,6 @@
+#include <gtest/gtest-spi.h>
+
+#include "control/placement/group_quorum.h"
 #include "server/node/startup/rollback_fixture.h"
 
 namespace tierq {
@@ -43,13 +46,39 @@ TEST_F(NewerBackupTest, KeepsATenantThatWasRemovedLaterAndTheLaterKeysOfOthers) 
   const std::string access_key = get_tenant("later").value().access_key;
   remove_tenant("earlier");
   save_volumes();
+  expect_ok(change_tenant({.action = TenantAction::kRotateKeys, .name = "later"}));
   remove_tenant("later");
   const std::string rotated_key = rotate_keys().value().at(0).access_key;
   EXPECT_THAT(restore_volumes_and_recover().kept_tenants, ElementsAre("later"));
   expect_ok(head_object(id));
   EXPECT_FALSE(head_object(earlier_id).ok());
-  EXPECT_EQ(get_tenant("later").value_or(Tenant()).access_key, access_key);
+  EXPECT_NE(get_tenant("later").value().access_key, access_key);
   EXPECT_EQ(get_tenant("tenant").value().access_key, rotated_key);
+}
+
+TEST_F(NewerBackupTest, KeepsTheKeysOfATenantWhoseRemovalIsTheOnlyLaterChange) {
+  add_tenant_with_object("web");
+  const std::string access_key = get_tenant("web").value().access_key;
+  save_volumes();
+  remove_tenant("web");
+  restore_volumes_and_recover();
+  EXPECT_EQ(get_tenant("web").value().access_key, access_key);
+}
+
+using KnownIssueRestoredKey = NewerBackupTest;
+
+// The state in etcd cannot be told from that of a recovered copy of the cluster.
+TEST_F(KnownIssueRestoredKey, StaysRevokedIfTheVolumesPrecedeARecovery) {
+  save_volumes();
+  restore_stopped_cluster({});
+  expect_recovery();
+  const std::string access_key = rotate_keys().value().at(0).access_key;
+  kill_data_path();
+  for (NodeId node = 0; node < kGroupSize; ++node) cluster_->get_node_disk(node) = volumes_[node];
+  restore_stopped_cluster(cluster_->get_consensus().get_entries());
+  run_for(5s);
+  expect_recovery();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_tenant("tenant").value().access_key, access_key), "access_key");
 }
 
 TEST_F(NewerBackupTest, KeepsATenantWhoseRemovalOneLaterSnapshotHas) {
@@ -104,6 +133,41 @@ TEST_F(NewerBackupTest, KeepsTheLaterKeysAndTenantsOfABackupWithALaterMap) {
   EXPECT_EQ(get_tenant("tenant").value().access_key, rotated_key);
   expect_ok(get_tenant("later").status());
   EXPECT_GT(fetch_map().groups[0].abandonment_epoch, 0);
+}
+
+TEST_F(NewerBackupTest, ServesFromSnapshotsThatWereTakenOneStoppedNodeAtATime) {
+  for (NodeId node = 0; node < kGroupSize; ++node) {
+    kill_node(node);
+    volumes_.push_back(cluster_->get_node_disk(node));
+    restart_node(node);
+    expect_whole();
+  }
+  restore_volumes_and_recover();
+  expect_whole();
+}
+
+TEST_F(NewerBackupTest, ShowsTheRestoreAlthoughTheGroupsLackedAMajority) {
+  save_volumes();
+  for (NodeId node = 0; node < kGroupMajority; ++node) kill_node(node);
+  run_for(3s);
+  EXPECT_TRUE(restore_volumes_and_recover().has_restored_groups);
+}
+
+TEST_F(NewerBackupTest, ShowsTheRestoreBesideOneCurrentVolume) {
+  save_volumes();
+  run_for(15s);
+  volumes_[0] = cluster_->get_node_disk(0);
+  EXPECT_TRUE(restore_volumes_and_recover().has_restored_groups);
+}
+
+TEST_F(NewerBackupTest, TwoSnapshotsDisableNothing) {
+  save_volumes();
+  run_for(15s);
+  const Bytes backup = fetch_backup().value();
+  kill_data_path();
+  for (NodeId node = 0; node < 2; ++node) cluster_->get_node_disk(node) = volumes_[node];
+  restore_stopped_cluster({});
+  EXPECT_FALSE(expect_recovery(backup).has_restored_groups);
 }
 
 TEST_F(RollbackTest, EpochsOfABackupThatNoNodeHasStoredShowNoRestore) {

@@ -69,6 +69,30 @@ TEST_F(NewerEtcdTest, TheRecoveryAcceptsSnapshotsFromBeforeARestartBesideLaterOn
   expect_ok(run_task(get_objects().head_object(make_context(), "later-9")).status());
 }
 
+TEST_F(NewerEtcdTest, SilentMembersDoNotCountAsCurrent) {
+  save_volumes();
+  write_later_objects();
+  restore_volumes();
+  for (NodeId node = 6; node < kGroupSize; ++node) kill_node(node);
+  run_for(5s);
+  EXPECT_TRUE(mistakes_->recover_state({}, /*allow_missing_nodes=*/true).value().has_restored_groups);
+}
+
+TEST_F(NewerEtcdTest, ARecoveryFromARollbackOfEtcdAcceptsNoOlderCopy) {
+  save_volumes();
+  write_later_objects();
+  const campaign::ConsensusSnapshot snapshot = cluster_->get_consensus().get_entries();
+  expect_ok(run_task(cluster_->get_admin().set_rebalance_paused(true)));
+  kill_data_path();
+  for (NodeId node = 0; node < 7; ++node) cluster_->get_node_disk(node) = volumes_[node];
+  restore_stopped_cluster(snapshot);
+  run_for(5s);
+  ASSERT_THAT(get_status_error(), HasSubstr("has seen"));
+  EXPECT_TRUE(mistakes_->recover_state().value().was_needed);
+  run_for(15s);
+  EXPECT_THAT(get_status_error(), HasSubstr("hold older copies"));
+}
+
 TEST_F(NewerEtcdTest, TheCurrentVolumesServeAgainWithoutARecovery) {
   save_volumes();
   write_all_keys();
