@@ -11,7 +11,7 @@ constexpr Duration kMaxDiscoveryTime = 2s;
 
 // More simultaneous failures than this are more likely a switch or a pause than lost disks.
 std::size_t get_independent_failure_limit(std::size_t node_count) {
-  return std::max<std::size_t>(3, node_count * 15 / 100);
+  return std::max<std::size_t>(2, node_count * 15 / 100);
 }
 
 }  // namespace
