@@ -176,7 +176,7 @@ class LookupRound {
     absl::InlinedVector<std::uint64_t, 2> known_write_ids;  // Of the conditional writes whose fences it has passed.
 
     [[nodiscard]] std::size_t get_quorum() const {
-      return unconfirmed_holders.any() && !record.is_confirmed ? kCommitQuorum - 1 : kReadQuorum;
+      return unconfirmed_holders.any() && !record.is_confirmed ? kCommitQuorum : kReadQuorum;
     }
     [[nodiscard]] bool is_confirmed() const {
       return holders.count() >= get_quorum() || (holders & ~unconfirmed_holders).count() >= kReadQuorum;
