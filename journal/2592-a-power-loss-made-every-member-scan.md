@@ -23,7 +23,7 @@ The newest entry now stays, and bounds the scan's range (`ChangeJournalTest.*`).
 
 **Result.** Before, a member read 10,561 more entries for 4,000 further records. The test now allows 2,000. `test_reads_resume_after_a_power_loss_during_writes`, which allows 6.5 s on real processes, passed in its one run.
 
-**Cost.** One more put for each commit, beside about seven. The queue holds the keys of up to two sweep intervals, and each sweep erases one range.
+**Cost.** One more put for each commit, beside about seven; its CPU time was not measured. The queue holds the keys of up to two sweep intervals, and each sweep erases one range.
 
 **Limit.** A member that has missed over 16,000 commits of each other member still causes scans, if all of those restart before its return.
 

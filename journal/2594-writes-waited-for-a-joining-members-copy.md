@@ -29,6 +29,16 @@ Both parts start at the finalization, because a gateway of 0.7.0 may return a re
 | The last vote only for temporary members | Not built. Writes would stop again when the zone goes out before the copy has ended, and a third failed disk would still stop them. |
 | Let a member abstain on single keys | Not built. Every lookup and listing would have to check a list, and the last vote already keeps the group writable. |
 
+## Result
+`zone_outage.py` with 500,000 records, on 15 real processes that shared three cores of an overloaded machine. The three runs of each version followed each other.
+
+| Version | First and last of 64 PUTs succeed after | Whole after the zone's restart |
+|---|---|---|
+| Before (d8f497d1) | 7.6-9.2, 8.3-10.3, 8.4-12.4 s | 4.2, 7.1, 11.4 s |
+| After | 5.6-6.6, 5.6-7.5, 5.7-8.1 s | 5.7, 8.5, 11.9 s |
+
+The return took 0.5-1.5 s longer. That is not traced; the restart now comes while the temporary members may still be copying.
+
 ## Cost and limits
 - A write that is acknowledged during the copy is safe on four members after two more losses, but its group serves no read until the copy has ended. Before, the write would have waited, and the group would not have served again without the operator.
 - The five members of the known issue on stopped clocks need no longer be declared lost for a stale read. It suffices that they are down, and that one has been replaced.
