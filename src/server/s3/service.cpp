@@ -112,10 +112,7 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
                                     std::string_view request_id) {
   Result<Request> request = Request::parse(exchange.get_request(), domains_);
   if (!request.ok()) co_return request.status();
-  // The exchange may not know the arrival, or miss a pause during which the request's body went on arriving.
-  const auto get_arrival_time = [&] {
-    return std::min(exchange.get_arrival_time(), runtime_.now() - objects_.get_recent_pause());
-  };
+  const auto get_arrival_time = [&] { return exchange.get_arrival_time(runtime_.now() - objects_.get_recent_pause()); };
   if (request->get_head().method == "OPTIONS") {
     const Status status =
         co_await check_preflight(*request, authenticator_, access_, heartbeat.get_common_head(), get_arrival_time());
@@ -142,7 +139,7 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
       {.tenant = cpu_account, .cost = kArrivalCpuCost, .deadline = now + (timeout / 2), .is_arrival = true});
   wait.record_wait(WaitCause::kCpu, now, runtime_.now());
   if (!has_turn) co_return make_shortage_status(Resource::kCpu);
-  exchange.enable_cancellation();
+  exchange.enable_cancellation(/*allows_half_close=*/is_anonymous);
   // An anonymous connection stays among those without a key, so it takes none of the tenant's.
   if (Status status = is_anonymous ? absl::OkStatus() : exchange.set_tenant(identity->tenant); !status.ok())
     co_return status;

@@ -33,11 +33,12 @@ class EchoHandler final : public Handler {
 
   Task<> handle_exchange(Exchange& exchange) override {
     std::string text(exchange.get_request().target);
-    arrival_time = exchange.get_arrival_time();
+    arrival_time = exchange.get_arrival_time(pause_start_time);
     for (const Field& field : exchange.get_request().fields) {
+      if (field.name == "anonymous") exchange.enable_cancellation(/*allows_half_close=*/true);
       if (field.name == "interim") exchange.start_interim_responses();
       if (field.name != "tenant") continue;
-      exchange.enable_cancellation();
+      exchange.enable_cancellation(/*allows_half_close=*/false);
       if (!exchange.set_tenant(std::stoul(std::string(field.value))).ok()) text = "/busy";
     }
     if (text == "/block" || text == "/commit") {
@@ -61,6 +62,7 @@ class EchoHandler final : public Handler {
   }
 
   TimePoint arrival_time;  // Of the latest request.
+  TimePoint pause_start_time = kNever;
   int blocked_count = 0;
   bool is_blocking = true;
 
@@ -301,6 +303,19 @@ TEST_F(HttpServerTest, TheArrivalTimeOfARequestPrecedesItsWaitToBeRead) {
   }
 }
 
+TEST_F(HttpServerTest, OnlyARequestOfUnknownAgeIsDatedFromTheStartOfAPause) {
+  handler.pause_start_time = read_boot_clock() - 1h;
+  const auto client = open_connection();
+  for (int index = 0; index < 2; ++index) {
+    ASSERT_TRUE(client->try_write_all("GET /late HTTP/1.1\r\n\r\n"));
+    receive_text(*client, "/late");
+    EXPECT_GT(handler.arrival_time, handler.pause_start_time);
+  }
+  ASSERT_TRUE(client->try_write_all("PUT /late HTTP/1.1\r\nContent-Length: 1\r\n\r\nx"));
+  receive_text(*client, "/latex");
+  EXPECT_EQ(handler.arrival_time, handler.pause_start_time);
+}
+
 using KnownIssueHttpServer = HttpServerTest;
 
 // The client has not seen the close, as if that were still on the network.
@@ -346,6 +361,21 @@ TEST_F(HttpServerTest, CancelsARequestWhoseClientHasGoneUnlessItIsCommitting) {
   EXPECT_EQ(handler.blocked_count, 1);
   handler.is_blocking = false;
   wait_until([&] { return !server->has_connections(); });
+}
+
+TEST_F(HttpServerTest, AnswersAClientThatHalfClosesUnlessItsRequestWaits) {
+  const std::string request = "GET /block HTTP/1.1\r\nAnonymous: 1\r\n\r\n";
+  auto client = send_text(request);
+  wait_until([&] { return handler.blocked_count == 1; });
+  client.reset();
+  wait_until([&] { return handler.blocked_count == 0; });
+
+  client = send_text(request);
+  wait_until([&] { return handler.blocked_count == 1; });
+  client->shut_down_output();
+  runtime.run_task(sleep_for(runtime, 5ms));
+  handler.is_blocking = false;
+  EXPECT_THAT(receive_text(*client), EndsWith("/block"));
 }
 
 TEST_F(HttpServerTest, DrainFinishesRequestsAndClosesIdleConnections) {
