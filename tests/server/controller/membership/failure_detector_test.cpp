@@ -31,11 +31,13 @@ TEST(FailureDetectorTest, APauseOfTheLeaderDoesNotPostponeTheRepairOfAnEarlierFa
   EXPECT_EQ(detector.compute_liveness(0, Liveness::kDown), Liveness::kOut);
 }
 
-// Twelve nodes, with the default `out_timeout` of 60 s.
+constexpr NodeId kNodeCount = 12;
+
+// With the default `out_timeout` of 60 s.
 class MassFailureTest : public testing::Test {
  protected:
   MassFailureTest() {
-    map_.nodes.resize(12, {.address = "node", .up = true});
+    map_.nodes.resize(kNodeCount, {.address = "node", .up = true});
     run_for(10s, 0);
   }
 
@@ -43,7 +45,7 @@ class MassFailureTest : public testing::Test {
   void run_for(Duration duration, NodeId silent_count) {
     for (Duration time{}; time < duration; time += 250ms) {
       detector_.advance_time(map_, 250ms);
-      for (NodeId node = silent_count; node < map_.nodes.size(); ++node) detector_.record_heartbeat(node);
+      for (NodeId node = silent_count; node < kNodeCount; ++node) detector_.record_heartbeat(node);
     }
   }
 
