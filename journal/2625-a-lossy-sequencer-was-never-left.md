@@ -19,7 +19,11 @@ A smaller cause remains: the sequencer withholds a silent gateway's share only a
 | The gateway reports those releases too, and the sequencer charges them if it has granted the share (409d4a39). This was the first guess. | 57 | 566 |
 | Also: a gateway leaves a member that loses three quarters of its reports, but only for one that answers eight probes in a row. It returns by the same rule. | 2.7 | 73 |
 | Also: an unheard gateway keeps its part of the window (9c07e889, reverted) | 4.9 | 73 |
-| The rule for leaving alone (chosen) | 2.1 | 111 |
+| The rule for leaving alone | 2.1 | 111 |
+| The same, with a longer average, and half of 16 probes in place of eight in a row (chosen) | 2.6 | 148 |
+
+Eight probes in a row were a regression, which `DoubleDipSize.*` showed: a reservation was 40% short. With half of all feedback lost, each gateway came to trust another member by chance, and stayed there for many seconds.
+The gateways decide alone, so both rules must give the same answer at every gateway for a loss of 50%.
 
 The charge was reverted too. In the sequencer's model, with one of four gateways silent for 380 of every 400 ms, it took a tenant only from 1.28 to 1.25 times its reservation. Why it does so little was not traced.
 

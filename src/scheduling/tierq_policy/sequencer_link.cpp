@@ -27,10 +27,10 @@ constexpr int kRoundTripSmoothing = 8;
 // The interval of an idle gateway's reports. A member that answers pings but no report for this long is passed over.
 constexpr Duration kIdleInterval = 250ms;
 
-// So is a member that loses this part of the reports. It is trusted again once it answers this many probes in a row.
-constexpr double kMaxLossFraction = 0.75;
-constexpr int kLossSmoothing = 16;
-constexpr int kProbeCount = 8;
+// So is a member that loses this part of the reports, until it answers half of the probes. The gateways decide alone,
+// so the average must span enough reports that a smaller loss sends none of them elsewhere by chance.
+constexpr double kMaxLossFraction = 0.78;
+constexpr int kLossSmoothing = 32;
 
 }  // namespace
 
@@ -43,7 +43,6 @@ SequencerLink::SequencerLink(share::GatewayId gateway, GroupId group, MapClient&
       hooks_(std::move(hooks)),
       client_(gateway, maps.get_map().disk_profile.get_unit_cost(), window),
       timer_(runtime_.get_timers(), [this] { send_report(); }) {
-  is_trusted_.fill(true);
   schedule_report();
 }
 
@@ -106,7 +105,7 @@ std::size_t SequencerLink::find_member(TimePoint now) {
   std::optional<std::size_t> first_rank;
   for (std::size_t rank = 0; rank < kGroupSize; ++rank) {
     if (!maps_.get_node_peer(get_member(rank)).check_responsive(get_silence_timeout())) continue;
-    if (is_trusted_[rank]) return rank;
+    if (members_[rank].is_trusted) return rank;
     first_rank = first_rank.value_or(rank);
     if (should_probe) tasks_.spawn(probe_member(rank));
   }
@@ -114,12 +113,17 @@ std::size_t SequencerLink::find_member(TimePoint now) {
 }
 
 void SequencerLink::select_member(TimePoint now) {
+  const bool is_failing =
+      now - (2 * kIdleInterval) >= std::max(unanswered_time_, trust_time_) || loss_fraction_ > kMaxLossFraction;
   // The later members may lose as many reports, and gateways that spread over them would each fill a whole window.
-  if (is_trusted_[rank_] &&
-      (now - (2 * kIdleInterval) >= std::max(unanswered_time_, trust_time_) || loss_fraction_ > kMaxLossFraction))
-    std::fill(is_trusted_.begin() + static_cast<std::ptrdiff_t>(rank_), is_trusted_.end(), false);
+  if (members_[rank_].is_trusted && is_failing)
+    std::fill(members_.begin() + static_cast<std::ptrdiff_t>(rank_), members_.end(), Member{.is_trusted = false});
   const std::size_t rank = find_member(now);
-  if (rank != rank_ && unanswered_time_ != kNever && rank > rank_) is_trusted_[rank_] = false;
+  // A member that has stopped answering pings needs only one probe.
+  if (rank > rank_ && members_[rank_].is_trusted && unanswered_time_ != kNever) {
+    members_[rank_] = {.is_trusted = false};
+    members_[rank_].answers.set();
+  }
   rank_ = rank;
   if (std::exchange(sequencer_, get_member(rank)) == get_member(rank)) return;
   trust_time_ = now;
@@ -127,15 +131,24 @@ void SequencerLink::select_member(TimePoint now) {
   client_.start_session();
 }
 
-Task<> SequencerLink::probe_member(std::size_t rank) {
-  for (int count = 0; count < kProbeCount && !is_trusted_[rank]; ++count) {
-    const auto reply = co_await rpc::call(maps_.get_node_peer(get_member(rank)), share::ReportFlows{.group = group_},
-                                          runtime_.now() + (2 * kIdleInterval));
-    if (!reply.ok()) co_return;
-  }
-  if (std::exchange(is_trusted_[rank], true) || rank != rank_) co_return;
+void SequencerLink::record_answer(std::size_t rank, bool is_answered) {
+  Member& member = members_[rank];
+  if (member.is_trusted) return;
+  member.answers <<= 1U;
+  member.answers[0] = is_answered;
+  member.is_trusted = is_answered && 2 * member.answers.count() >= member.answers.size();
+  if (!member.is_trusted || rank != rank_) return;
   trust_time_ = runtime_.now();
   loss_fraction_ = 0;
+}
+
+Task<> SequencerLink::probe_member(std::size_t rank) {
+  for (bool is_answered = true; is_answered && !members_[rank].is_trusted;) {
+    const auto reply = co_await rpc::call(maps_.get_node_peer(get_member(rank)), share::ReportFlows{.group = group_},
+                                          runtime_.now() + (2 * kIdleInterval));
+    is_answered = reply.ok();
+    record_answer(rank, is_answered);
+  }
 }
 
 void SequencerLink::send_report() {
@@ -163,6 +176,7 @@ Task<> SequencerLink::exchange_report(NodeId node, share::ReportFlows request) {
       co_await rpc::call(maps_.get_node_peer(node), std::move(request), send_time + (2 * kIdleInterval));
   if (node != sequencer_) co_return;
   if (send_time >= trust_time_) loss_fraction_ += ((reply.ok() ? 0 : 1) - loss_fraction_) / kLossSmoothing;
+  record_answer(rank_, reply.ok());
   if (!reply.ok()) co_return;
   const TimePoint now = runtime_.now();
   const Duration error = std::min(now - send_time, get_base_timeout() + (2 * round_trip_time_)) - round_trip_time_;

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <array>
+#include <bitset>
+
 #include <functional>
 
 #include "base/task.h"
@@ -31,6 +34,11 @@ class SequencerLink {
   void report_arrival(TenantId tenant, bool is_first_of_class = false);
 
  private:
+  struct Member {
+    bool is_trusted = true;   // It is believed to answer reports.
+    std::bitset<16> answers;  // Of its latest calls while it is not trusted.
+  };
+
   [[nodiscard]] Duration get_base_timeout() const;
   [[nodiscard]] Duration get_budget_interval() const;
   [[nodiscard]] Duration get_min_interval() const;
@@ -39,6 +47,7 @@ class SequencerLink {
   [[nodiscard]] NodeId get_member(std::size_t rank) const;
   std::size_t find_member(TimePoint now);
   void select_member(TimePoint now);
+  void record_answer(std::size_t rank, bool is_answered);
   void send_report();
   Task<> exchange_report(NodeId node, share::ReportFlows request);
   Task<> probe_member(std::size_t rank);
@@ -51,10 +60,10 @@ class SequencerLink {
   qos::SequencerClient client_;
   std::optional<NodeId> sequencer_;
 
-  std::size_t rank_ = 0;                       // Of `sequencer_`.
-  std::array<bool, kGroupSize> is_trusted_{};  // By rank. Whether the member is believed to answer reports.
-  TimePoint trust_time_;                       // When `sequencer_` was selected or trusted again.
-  double loss_fraction_ = 0;                   // The moving average over its reports since then.
+  std::size_t rank_ = 0;                      // Of `sequencer_`.
+  std::array<Member, kGroupSize> members_{};  // By rank.
+  TimePoint trust_time_;                      // When `sequencer_` was selected or trusted again.
+  double loss_fraction_ = 0;                  // The moving average over its reports since then.
 
   TimePoint unanswered_time_ = kNever;  // When the first report after the latest reply was sent.
   TimePoint report_time_ = TimePoint::min();
