@@ -22,12 +22,16 @@ The tenant's threshold was already a multiple of the free space. It is now multi
 A reservation needs a few waiting requests in the cluster, not one at every gateway. So a grant now carries the tenant's count. Beyond the bound, first requests get another quarter of it, and the tenants with the fewest waiting get that first.
 A refusal has the count refreshed, or a stale one would lock the tenant out of that gateway.
 
-**Cost:** a grant and a reply each grow by one integer. The requests of a killed gateway take space for 10 s.
+Repair alone passed the bound too: with 60 nodes of 12 disks, every disk rebuilt three stripes at once, and the cluster held 11,743 requests. Each now rebuilds two if the targets together would queue more than 120 reads per node.
+One would also fit a pause, but it leaves a target idle during its reads, so it was not tried. The effect of two on the repair's duration was not measured.
+
+**Cost:** in seed 30, which now keeps the bound, the refusals leave 246 tenants up to 3.6 requests short, instead of 28 up to one. A grant and a reply each grow by one integer. The requests of a killed gateway take space for 10 s.
 
 ## What remains
 
 A reservation times its timeout can exceed any bound. Seed 110237 would need 4,000 requests for each of two tenants, beside 55 others that saturate.
+The gateways still do not count repair's I/O, so a pause during a large repair can pass the bound.
 
 ## Tests
 
-`QueueBound.ABurstThatTheReservationServesInTimeIsNotRefused` and `OverloadScenario.ThousandsOfReservedTenantsObeyTheQueueBound` were expected failures.
+`QueueBound.ABurstThatTheReservationServesInTimeIsNotRefused`, `QueueBound.HoldsWhileEveryDiskRebuildsShards` and `OverloadScenario.ThousandsOfReservedTenantsObeyTheQueueBound` were expected failures.

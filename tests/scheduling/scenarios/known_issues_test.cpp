@@ -104,14 +104,6 @@ TEST(KnownIssueMargin, ReservationsHoldWhenSaturatingLoadStartsAtOnce) {
   expect_broken("sudden-start.toml", check::check_reservation, -1);
 }
 
-TEST(KnownIssueMargin, TinyTenantsKeepTheirReservationsOnVerySlowDisks) {
-  expect_broken("tiny-tenants-on-slow-disks.toml", check::check_reservation, -1);
-}
-
-TEST(KnownIssueMargin, RepairOnEveryDiskStaysWithinTheQueueBound) {
-  expect_broken("repair-queues.toml", check::check_overload, -0.3);
-}
-
 TEST(KnownIssueMargin, ASmallSpareShareFollowsItsWeight) {
   expect_broken("small-spare-share.toml", check::check_weight, -6);
 }

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "bench/check/promises.h"
 #include "bench/scenario/parser.h"
 #include "scheduling/scenarios/simulated_run.h"
 
@@ -25,6 +26,12 @@ TEST(QueueBound, HoldsThroughAPauseOfSaturatedNodes) {
                                                                        "pause.toml");
   ASSERT_EQ(scenario.status(), absl::OkStatus());
   SimulatedRun(*scenario).expect_exercised({"overload"});
+}
+
+TEST(QueueBound, HoldsWhileEveryDiskRebuildsShards) {
+  const history::RunRecord record = run_scenario_file("overload/repair-queues.toml", 1);
+  const check::Verdict verdict = check::check_overload(check::RunView(record));
+  EXPECT_GE(verdict.margin.value_or(-1), 0) << verdict.message;
 }
 
 }  // namespace

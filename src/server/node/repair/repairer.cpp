@@ -2,6 +2,7 @@
 
 #include <bitset>
 #include <cmath>
+#include <set>
 
 #include "net/rpc/call.h"
 #include "runtime/completion.h"
@@ -13,6 +14,15 @@ namespace {
 
 // For each target disk. The rebuild of a stripe keeps six source disks busy, so a few leave no disk without repair I/O.
 constexpr std::size_t kMaxRebuildCount = 3;
+
+// If most disks are targets, one rebuild fewer keeps them as busy. That applies once all targets together would queue
+// more reads than this for each node, or than the minimum, which leaves the tenants a part of the cluster's queue
+// bound.
+constexpr std::size_t kMaxQueuedReadsPerNode = 120;
+constexpr std::size_t kMinQueuedReadBound = 7200;
+
+// A count of the targets reads every group of the map.
+constexpr Duration kTargetCountInterval = 1s;
 
 // The other workers are for small objects while those wait for the network rather than for the disk, and for
 // a slot that `precedes_rebuild`, whose sources must always find one of its reads queued.
@@ -76,6 +86,16 @@ bool is_draining_move(const ClusterMap& map, const Membership& membership, std::
   };
   return std::ranges::any_of(map.groups[membership.membership_interval.group].backfills, is_draining) &&
          is_plain_move(map, membership, key);
+}
+
+std::size_t count_rebuild_targets(const ClusterMap& map) {
+  std::set<DiskId> targets;
+  for (const Group& group : map.groups) {
+    for (const Backfill& backfill : group.backfills) {
+      if (map.is_rebuilding(group, backfill.slot)) targets.insert(group.disks[backfill.slot]);
+    }
+  }
+  return targets.size();
 }
 
 bool has_unclaimed_stripe(const Membership& membership) {
@@ -161,6 +181,7 @@ Repairer::Repairer(NodeState node, std::function<void()> on_slot_restored)
       on_slot_restored_(std::move(on_slot_restored)),
       reader_(node.maps),
       record_writer_(node.maps),
+      max_rebuild_count_(kMaxRebuildCount),
       timer_(node.runtime.get_timers(), [this] { start_workers(); }) {
   add_worker_pools();
 }
@@ -191,13 +212,24 @@ void Repairer::fill_pool(WorkerPool& pool) {
   }
 }
 
+void Repairer::update_max_rebuild_count() {
+  const ClusterMap& map = node_.maps.get_map();
+  if (map.epoch == target_count_epoch_ || node_.runtime.now() < target_count_time_) return;
+  target_count_epoch_ = map.epoch;
+  target_count_time_ = node_.runtime.now() + kTargetCountInterval;
+  const std::size_t read_count = count_rebuild_targets(map) * kMaxRebuildCount * kDataShardCount;
+  const bool exceeds_bound = read_count > std::max(kMinQueuedReadBound, kMaxQueuedReadsPerNode * map.nodes.size());
+  max_rebuild_count_ = exceeds_bound ? kMaxRebuildCount - 1 : kMaxRebuildCount;
+}
+
 // The least redundant groups go first. Among equals the workers spread out, longest backlog first, so that all groups
 // finish together and their source disks stay in use until the end.
 std::optional<Repairer::Job> Repairer::take_job(const WorkerPool& pool, std::size_t busy_count) {
   const ClusterMap& map = node_.maps.get_map();
-  const bool is_disk_backlogged = node_.disks.get_disk(pool.disk_index).get_repair_count() >= kMaxRebuildCount;
+  update_max_rebuild_count();
+  const bool is_disk_backlogged = node_.disks.get_disk(pool.disk_index).get_repair_count() >= max_rebuild_count_;
   const bool needs_urgency =
-      !pool.is_rebalancing && (is_disk_backlogged ? busy_count : pool.rebuild_count) >= kMaxRebuildCount;
+      !pool.is_rebalancing && (is_disk_backlogged ? busy_count : pool.rebuild_count) >= max_rebuild_count_;
   const auto get_rank = [&](const Membership& membership) {
     return std::tuple(compute_urgency(map, membership), membership.lost_slot_count,
                       -static_cast<std::ptrdiff_t>(membership.repair_worker_count), membership.missing_bytes);

@@ -43,6 +43,7 @@ class Repairer {
 
   void start_workers();
   void fill_pool(WorkerPool& pool);
+  void update_max_rebuild_count();
 
   // `busy_count` is the number of the pool's workers that have a job.
   std::optional<Job> take_job(const WorkerPool& pool, std::size_t busy_count);
@@ -73,6 +74,9 @@ class Repairer {
   ShardReader reader_;
   RecordWriter record_writer_;
   std::deque<WorkerPool> pools_;
+  std::size_t max_rebuild_count_;  // For each disk.
+  Epoch target_count_epoch_ = 0;
+  TimePoint target_count_time_ = TimePoint::min();  // The earliest for the next count.
   std::uint64_t repaired_bytes_ = 0;
   std::uint64_t rebalanced_bytes_ = 0;
   Timer timer_;
