@@ -30,10 +30,13 @@ RestoredVolumes::RestoredVolumes(const NodeSurvey::Replies& members, const State
   }
 }
 
-// Any `kMinSurvivorCount` current members have every acknowledged record.
+// Any `kMinSurvivorCount` current members have every acknowledged record. One that is joining may have none yet.
 bool RestoredVolumes::may_have_earlier_records(const Group& group) const {
+  std::size_t current_count = 0;
+  for (std::size_t slot = 0; slot < kGroupSize; ++slot)
+    current_count += current_nodes_.contains(group.disks[slot].node) && !group.has_backfill(slot) ? 1 : 0;
   return count_members(group, [&](NodeId node) { return suspect_nodes_.contains(node); }) > 0 &&
-         count_members(group, [&](NodeId node) { return current_nodes_.contains(node); }) < kMinSurvivorCount;
+         current_count < kMinSurvivorCount;
 }
 
 }  // namespace tierq

@@ -78,6 +78,15 @@ TEST_F(NewerEtcdTest, SilentMembersDoNotCountAsCurrent) {
   EXPECT_TRUE(mistakes_->recover_state({}, /*allow_missing_nodes=*/true).value().has_restored_groups);
 }
 
+TEST_F(NewerEtcdTest, EmptiedMembersDoNotCountAsCurrent) {
+  save_volumes();
+  write_later_objects();
+  restore_volumes();
+  for (NodeId node = 6; node < kGroupSize; ++node) restart_node(node, RestartDisk::kEmpty);
+  run_for(5s);
+  EXPECT_TRUE(mistakes_->recover_state().value().has_restored_groups);
+}
+
 TEST_F(NewerEtcdTest, ARecoveryFromARollbackOfEtcdAcceptsNoOlderCopy) {
   save_volumes();
   write_later_objects();
