@@ -13,6 +13,9 @@ namespace {
 constexpr Duration kMaxRoundTrip = 1s;
 constexpr Duration kTolerance = 5s;
 
+// No signature is valid at a gateway with a larger error. It bounds the delay of an expiry by a wrong clock.
+constexpr Duration kMaxError = (7 * 24h) + 15min;
+
 // More than the members that a group has in one rack.
 constexpr std::size_t kMinVoteCount = 4;
 
@@ -67,6 +70,23 @@ Duration NodeWallClock::correct_time(const ClusterMap& map, Duration own_time, T
     return now.time_since_epoch() + votes[votes.size() / 2].offset;
   }
   return own_time;
+}
+
+ClockError NodeWallClock::estimate_error(const ClusterMap& map, Duration time, TimePoint now) const {
+  ClockError error;
+  std::size_t disagreeing_count = 0;
+  std::string_view agreeing_rack;
+  for (const Sample& sample : samples_) {
+    const Duration difference = now.time_since_epoch() + sample.offset - time;
+    if (std::chrono::abs(difference) > kTolerance) {
+      ++disagreeing_count;
+      error = {std::clamp(difference, error.max_lag, kMaxError), std::clamp(-difference, error.max_lead, kMaxError)};
+    } else if (sample.node < map.nodes.size() && !map.nodes[sample.node].rack.empty()) {
+      if (!agreeing_rack.empty() && agreeing_rack != map.nodes[sample.node].rack) return {};
+      agreeing_rack = map.nodes[sample.node].rack;
+    }
+  }
+  return disagreeing_count > 1 && map.is_upgrade_finalized() ? error : ClockError();
 }
 
 }  // namespace tierq

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "base/clock_error.h"
 #include "control/placement/cluster_map.h"
 
 namespace tierq {
@@ -16,6 +17,10 @@ class NodeWallClock {
   // Returns `own_time`, unless most nodes' clocks are seconds from it in one direction, and no single rack or machine
   // explains that. It then returns the median of those.
   [[nodiscard]] Duration correct_time(const ClusterMap& map, Duration own_time, TimePoint now) const;
+
+  // How far `time`, a result of `correct_time`, may be wrong. Several nodes that disagree with it may be right, unless
+  // nodes of two racks agree with it.
+  [[nodiscard]] ClockError estimate_error(const ClusterMap& map, Duration time, TimePoint now) const;
 
  private:
   static constexpr std::size_t kSampleCount = kGroupSize;

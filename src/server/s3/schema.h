@@ -48,12 +48,18 @@ std::optional<Duration> get_bucket_creation_time(const ObjectMetadata& metadata)
 // Call after setting `metadata.part_count`.
 void set_bucket_creation_time(ObjectMetadata& metadata, Duration creation_time);
 
-// An element of `ObjectMetadata::fields` that is not sent. It has the latest date of the key's earlier versions, in
-// seconds, if that may be after the object's own.
+// The elements of `ObjectMetadata::fields` with this prefix are not sent.
+inline constexpr std::string_view kInternalFieldPrefix = "x-tierq-";
+
+// Such an element. It has the latest date of the key's earlier versions, in seconds, if that may be after the object's
+// own.
 inline constexpr std::string_view kReplacedDateField = "x-tierq-replaced-date";
 
 // Another such element. It has the start of an overtaken write, in nanoseconds, which listings show.
 inline constexpr std::string_view kStartTimeField = "x-tierq-start-time";
+
+// Another such element, also of an upload. It has the seconds by which the clock may have been behind at the start.
+inline constexpr std::string_view kClockLagField = "x-tierq-clock-lag";
 
 // Another such element, without a value. A multipart object has it if its completion had no precondition.
 inline constexpr std::string_view kUnconditionalField = "x-tierq-unconditional";

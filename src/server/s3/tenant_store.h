@@ -60,6 +60,8 @@ class TenantStore {
     return objects_.correct_wall_time(runtime_.get_wall_time().time_since_epoch());
   }
 
+  [[nodiscard]] ClockError estimate_clock_error() const { return objects_.estimate_clock_error(get_timestamp()); }
+
   UniqueId generate_id();
 
   void set_options(const RequestOptions& options) { options_ = options; }

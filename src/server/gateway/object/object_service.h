@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/clock_error.h"
 #include "base/result.h"
 #include "base/task.h"
 #include "control/metering/usage.h"
@@ -224,6 +225,9 @@ class ObjectService {
   // Takes this gateway's wall time since the Unix epoch, and replaces it if the nodes' clocks disagree. Call after a
   // lookup.
   [[nodiscard]] virtual Duration correct_wall_time(Duration own_time) const { return own_time; }
+
+  // Of `time`, which `correct_wall_time` has just returned.
+  [[nodiscard]] virtual ClockError estimate_clock_error(Duration /*time*/) const { return {}; }
 
   // `Group::abandonment_epoch` of the group of `key`.
   [[nodiscard]] virtual Epoch get_abandonment_epoch(TenantId /*tenant*/, std::string_view /*key*/) const { return 0; }

@@ -44,6 +44,9 @@ class ObjectStore final : public ObjectService {
   [[nodiscard]] Duration correct_wall_time(Duration own_time) const override {
     return maps_.get_node_wall_clock().correct_time(maps_.get_map(), own_time, maps_.get_client().get_runtime().now());
   }
+  [[nodiscard]] ClockError estimate_clock_error(Duration time) const override {
+    return maps_.get_node_wall_clock().estimate_error(maps_.get_map(), time, maps_.get_client().get_runtime().now());
+  }
   [[nodiscard]] Epoch get_abandonment_epoch(TenantId tenant, std::string_view key) const override;
   [[nodiscard]] bool is_usage_uncertain(TenantId tenant) const override { return quotas_.is_usage_uncertain(tenant); }
   Task<std::vector<OverdueCollection>> take_overdue_collections() override;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "net/http/text.h"
+#include "server/s3/object/object_date.h"
 #include "server/s3/request/error.h"
 
 namespace tierq::s3 {
@@ -155,7 +156,8 @@ void add_filter(XmlElement element, const LifecycleRule& rule) {
 }  // namespace
 
 bool LifecycleRule::is_object_expired(const ObjectMetadata& object, Duration now) const {
-  const bool is_due = expiration_days ? has_period_ended(object.modification_time, *expiration_days, now)
+  const Duration start_time = object.modification_time + get_clock_lag(object.fields);
+  const bool is_due = expiration_days ? has_period_ended(start_time, *expiration_days, now)
                                       : expiration_date && *expiration_date <= now;
   if (!is_due || (size_greater_than && object.size <= *size_greater_than) ||
       (size_less_than && object.size >= *size_less_than))

@@ -3,6 +3,7 @@
 #include "server/s3/bucket/expiry_batch.h"
 #include "server/s3/multipart/stored_collection.h"
 #include "server/s3/multipart/upload_closer.h"
+#include "server/s3/object/object_date.h"
 #include "server/s3/request/error.h"
 #include "server/s3/s3_limits.h"
 
@@ -108,7 +109,8 @@ class LifecycleRunner::Pass {
 
   [[nodiscard]] bool is_upload_expired(const LifecycleRule& rule, const Record& record) const {
     const Result<UploadMetadata> upload = decode_upload_metadata(record.metadata);
-    return upload.ok() && rule.is_upload_expired(upload->creation_time, lifecycle_.rule_time);
+    return upload.ok() &&
+           rule.is_upload_expired(upload->creation_time + get_clock_lag(upload->fields), lifecycle_.rule_time);
   }
 
   Task<Status> expire_entries(std::span<const KeyedRecord> entries) {
@@ -239,7 +241,7 @@ Task<Status> LifecycleRunner::visit_rules(TenantStore& store, Bytes key, Observa
   if (!has_bucket.value_or(false))
     co_return has_bucket.ok() ? absl::NotFoundError("the bucket was deleted") : has_bucket.status();
   if (!lifecycle->cursor) lifecycle->rule_time += kMaxClockRate * (now - observation.rule_time_first_seen);
-  lifecycle->rule_time = std::min(lifecycle->rule_time, store.get_timestamp());
+  lifecycle->rule_time = std::min(lifecycle->rule_time, store.get_timestamp() - store.estimate_clock_error().max_lead);
   LifecycleCursor cursor = lifecycle->cursor.value_or(LifecycleCursor());
   Pass pass(*this, store, *id, std::move(*lifecycle), record->version);
   co_return co_await pass.run_steps(std::move(cursor));

@@ -4,6 +4,7 @@
 #include "server/s3/multipart/part_order.h"
 #include "server/s3/multipart/upload.h"
 #include "server/s3/multipart/upload_closer.h"
+#include "server/s3/object/object_date.h"
 #include "server/s3/object/stored_fields.h"
 #include "server/s3/request/conditions.h"
 
@@ -173,6 +174,7 @@ Task<Result<Response>> create_multipart_upload(Operation& operation) {
     co_return status;
   const UniqueId id = operation.store.generate_id();
   UploadMetadata metadata{operation.get_timestamp(), std::move(*fields), algorithm, type == "FULL_OBJECT"};
+  set_clock_lag(metadata.fields, operation.store.estimate_clock_error().max_lag);
   metadata.requires_pointers = operation.store.has_format4();
   if (Status status = co_await store_upload(operation, id, metadata); !status.ok()) co_return status;
 

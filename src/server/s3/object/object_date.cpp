@@ -15,9 +15,9 @@ constexpr Duration kMaxAdvance = 1s;
 
 std::chrono::sys_seconds get_second(Duration time) { return std::chrono::floor<std::chrono::seconds>(WallTime(time)); }
 
-std::optional<std::uint64_t> find_number(const ObjectMetadata& metadata, std::string_view name) {
-  const auto field = std::ranges::find(metadata.fields, name, &Parameter::name);
-  return field == metadata.fields.end() ? std::nullopt : http::parse_unsigned(field->value);
+std::optional<std::uint64_t> find_number(const std::vector<Parameter>& fields, std::string_view name) {
+  const auto field = std::ranges::find(fields, name, &Parameter::name);
+  return field == fields.end() ? std::nullopt : http::parse_unsigned(field->value);
 }
 
 // Yields the default value if the key has had no object.
@@ -52,12 +52,12 @@ std::chrono::sys_seconds get_modification_second(const ObjectMetadata& metadata)
 }
 
 std::chrono::sys_seconds get_latest_second(const ObjectMetadata& metadata) {
-  const std::chrono::seconds replaced_date(find_number(metadata, kReplacedDateField).value_or(0));
+  const std::chrono::seconds replaced_date(find_number(metadata.fields, kReplacedDateField).value_or(0));
   return std::max(get_modification_second(metadata), std::chrono::sys_seconds(replaced_date));
 }
 
 Duration get_listed_time(const ObjectMetadata& metadata) {
-  const std::optional<std::uint64_t> start_time = find_number(metadata, kStartTimeField);
+  const std::optional<std::uint64_t> start_time = find_number(metadata.fields, kStartTimeField);
   return start_time ? Duration(static_cast<Duration::rep>(*start_time)) : metadata.modification_time;
 }
 
@@ -81,6 +81,15 @@ void set_object_date(ObjectMetadata& metadata, WriteTimes times, const Record& r
   const bool is_overtaken = get_commit_time(previous) > start_time;
   if (is_upgrade_finalized && is_overtaken && metadata.modification_time > start_time + kMaxAdvance)
     metadata.fields.push_back({std::string(kStartTimeField), std::to_string(start_time.count())});
+}
+
+void set_clock_lag(std::vector<Parameter>& fields, Duration lag) {
+  std::erase_if(fields, [](const Parameter& field) { return field.name == kClockLagField; });
+  if (lag > 0s) fields.push_back({std::string(kClockLagField), std::to_string(lag / 1s)});
+}
+
+Duration get_clock_lag(const std::vector<Parameter>& fields) {
+  return std::chrono::seconds(find_number(fields, kClockLagField).value_or(0));
 }
 
 Bytes make_deleted_object_metadata(const Record& deleted, Duration now) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <vector>
 
 #include "server/s3/schema.h"
 
@@ -27,6 +28,10 @@ struct WriteTimes {
 // `replaced` that was committed in an earlier second, and a multipart object's also from that of `replaced`.
 // Requires `metadata.part_count`.
 void set_object_date(ObjectMetadata& metadata, WriteTimes times, const Record& replaced, bool is_upgrade_finalized);
+
+// Lifecycle rules count from the date of an object or upload plus this lag. `fields` are those of its metadata.
+void set_clock_lag(std::vector<Parameter>& fields, Duration lag);
+Duration get_clock_lag(const std::vector<Parameter>& fields);
 
 // The metadata for the tombstone of `deleted`, at the wall time `now`. It passes the key's dates on.
 Bytes make_deleted_object_metadata(const Record& deleted, Duration now);

@@ -102,9 +102,7 @@ void add_stored_fields(http::ResponseHead& head, const std::vector<Parameter>& f
       add_field(parameter.name.substr(kOverridePrefix.size()), parameter.value);
   }
   for (const Parameter& field : fields) {
-    if (is_tag_field(field) || field.name == kReplacedDateField || field.name == kUnconditionalField ||
-        field.name == kBucketCreationTimeField || field.name == kStartTimeField)
-      continue;
+    if (field.name.starts_with(kInternalFieldPrefix)) continue;
     if (request.get_parameters().empty() || !request.find_parameter(std::string(kOverridePrefix) + field.name)) {
       add_field(field.name, field.name.starts_with(kUserPrefix) ? encode_user_value(field.value) : field.value);
     }

@@ -77,9 +77,9 @@ TEST_F(RackClockTest, AGatewayThatSharesARacksWrongClockDatesNoObjectByIt) {
   EXPECT_EQ(count_objects_after_pass(), 200);
 }
 
-class KnownIssueRackClock : public WallClockTest {
+class TwoRackClockTest : public WallClockTest {
  protected:
-  KnownIssueRackClock() {
+  TwoRackClockTest() {
     node_count_ = 18;
     config_.rack_count = 2;
   }
@@ -90,13 +90,66 @@ class KnownIssueRackClock : public WallClockTest {
   }
 };
 
-TEST_F(KnownIssueRackClock, AGatewayThatSharesTheWrongClockOfOneOfTwoRacksDatesNoObjectByIt) {
+TEST_F(TwoRackClockTest, AGatewayThatSharesTheWrongClockOfOneOfTwoRacksDatesNoObjectByIt) {
   set_shared_skew(-3 * 24h);
   for (int index = 0; index < 20; ++index) run_call({"PUT", fmt::format("/bucket/{}", index), "data"});
   set_shared_skew(0s);
   for (int index = 0; index < 10; ++index) run_call({"HEAD", fmt::format("/bucket/{}", index)});
+  EXPECT_EQ(count_objects_after_pass(), 20);
+}
+
+TEST_F(TwoRackClockTest, AGatewayThatIsAheadWithOneRackExpiresNothing) {
+  write_objects();
+  set_shared_skew(3 * 24h);
+  for (int index = 0; index < 20; ++index) ASSERT_EQ(count_objects_after_pass(), 2);
+}
+
+TEST_F(TwoRackClockTest, ObjectsWithADoubtfulDateExpireByTheLaterClock) {
+  set_shared_skew(-3 * 24h);
+  write_objects();
+  EXPECT_THAT(run_call({"HEAD", "/bucket/parts"}).fields,
+              testing::Each(testing::Key(testing::Not(testing::StartsWith("x-tierq")))));
+  for (const auto& [skew, expected_count] : {std::pair(0h, 2), std::pair(49h, 0)}) {
+    set_node_skew(18, skew);
+    set_gateway_skew(skew);
+    for (int index = 0; index < 10; ++index) run_call({"HEAD", fmt::format("/bucket/{}", index)});
+    EXPECT_EQ(count_objects_after_pass(), expected_count);
+  }
+}
+
+TEST_F(WallClockTest, AGatewayThatSharesTheWrongClockOfMostUnlabeledNodesExpiresNothingEarly) {
+  set_node_skew(6, -3 * 24h);
+  set_gateway_skew(-3 * 24h);
+  for (int index = 0; index < 10; ++index) run_call({"HEAD", fmt::format("/bucket/{}", index)});
+  write_objects();
+  set_node_skew(6, 0s);
+  set_gateway_skew(0s);
+  for (int index = 0; index < 10; ++index) run_call({"HEAD", fmt::format("/bucket/{}", index)});
+  EXPECT_EQ(count_objects_after_pass(), 2);
+}
+
+// The processes then have the same state as if the object had been written three days ago.
+using KnownIssueCommonClockError = WallClockTest;
+
+TEST_F(KnownIssueCommonClockError, AnObjectSurvivesTheCorrectionOfAllClocks) {
+  set_node_skew(kGroupSize, -3 * 24h);
+  set_gateway_skew(-3 * 24h);
+  for (int index = 0; index < 10; ++index) run_call({"HEAD", fmt::format("/bucket/{}", index)});
+  write_objects();
+  set_node_skew(kGroupSize, 0s);
+  set_gateway_skew(0s);
+  for (int index = 0; index < 10; ++index) run_call({"HEAD", fmt::format("/bucket/{}", index)});
   const std::size_t object_count = count_objects_after_pass();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(object_count, 20), "object_count");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(object_count, 2), "object_count");
+}
+
+TEST_F(WallClockTest, OneNodeWhoseClockIsBehindDelaysNoExpiry) {
+  write_objects();
+  set_gateway_skew(3 * 24h);
+  set_node_skew(kGroupSize, 3 * 24h);
+  set_node_skew(1, -1000 * 24h);
+  for (int index = 0; index < 10; ++index) run_call({"HEAD", fmt::format("/bucket/{}", index)});
+  EXPECT_EQ(count_objects_after_pass(), 0);
 }
 
 }  // namespace
