@@ -34,6 +34,29 @@ Status check_field_syntax(const Request& request) {
   return absl::OkStatus();
 }
 
+bool is_signed_parameter(std::string_view name) {
+  return name.starts_with("response-") || std::ranges::count(kSubresources, name) > 0;
+}
+
+// It joins the parameters with ampersands, also unescaped. The holder of a URL could otherwise remove a parameter, by
+// appending it to the value of the one before.
+Status check_parameter_syntax(const Request& request) {
+  for (const Parameter& parameter : request.get_parameters()) {
+    if (!is_signed_parameter(parameter.name)) continue;
+    std::string_view rest = parameter.value;
+    for (http::consume_token(rest, '&'); !rest.empty();) {
+      std::string_view element = http::consume_token(rest, '&');
+      const std::string_view name = http::consume_token(element, '=');
+      // Signed parameters are sorted, and a file may well be named "terms&policy".
+      if (!is_signed_parameter(name) || name < parameter.name) continue;
+      return make_error(kInvalidArgument,
+                        fmt::format("the value of the query parameter {:.64} contains \"&{:.64}\", which needs SigV4",
+                                    http::encode_component(parameter.name), http::encode_component(name)));
+    }
+  }
+  return absl::OkStatus();
+}
+
 std::string get_canonical_fields(const Request& request) {
   std::map<std::string_view, std::string_view> values;
   for (const http::Field& field : request.get_fields()) {
@@ -47,9 +70,7 @@ std::string get_canonical_fields(const Request& request) {
 std::string get_canonical_query(const Request& request) {
   std::multimap<std::string_view, std::string_view> values;
   for (const Parameter& parameter : request.get_parameters()) {
-    if (parameter.name.starts_with("response-") || std::ranges::count(kSubresources, parameter.name) > 0) {
-      values.emplace(parameter.name, parameter.value);
-    }
+    if (is_signed_parameter(parameter.name)) values.emplace(parameter.name, parameter.value);
   }
   std::string text;
   for (const auto& [name, value] : values) {
@@ -95,6 +116,7 @@ Result<SignatureV2> parse_signature_v2(const Request& request, WallTime now) {
 Status verify_signature_v2(const DigestFactory& digests, const Request& request, const SignatureV2& signature,
                            const std::string& secret_key) {
   if (Status status = check_field_syntax(request); !status.ok()) return status;
+  if (Status status = check_parameter_syntax(request); !status.ok()) return status;
   const std::string path =
       (request.is_virtual_hosted() ? "/" + request.get_name().bucket : "").append(request.get_raw_path());
   const auto matches_path = [&](const std::string& signed_path) {

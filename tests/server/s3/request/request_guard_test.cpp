@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <gtest/gtest-spi.h>
+
 #include "net/http/text.h"
 #include "server/s3/auth/authenticator.h"
 #include "server/s3/request/error.h"
@@ -36,6 +38,41 @@ TEST_F(RequestGuardTest, SignedTextOfOneObjectCannotBeRearrangedForAnother) {
                                        credentials, prefix))
                 .get_outcome(),
             "InvalidArgument");
+}
+
+TEST_F(RequestGuardTest, TheHolderOfAUrlCannotRemoveASignedParameter) {
+  run_call({"PUT", "/bucket/key", "<script/>", {{"content-type", "text/html"}}});
+  const std::string query = "response-cache-control=private&response-content-disposition=attachment";
+  const std::string url =
+      "/bucket/key?Expires=8888888888&" + make_credentials("GET\n\n\n8888888888\n/bucket/key?" + query);
+  EXPECT_EQ(send_presigned(url + '&' + query).fields["content-disposition"], "attachment");
+  EXPECT_EQ(
+      send_presigned(url + "&response-cache-control=private%26response-content-disposition%3Dattachment").get_outcome(),
+      "InvalidArgument");
+}
+
+TEST_F(RequestGuardTest, ASignedValueMayContainAmpersands) {
+  run_call({"PUT", "/bucket/key", "data"});
+  const std::string value = "attachment; filename=q&a=b&terms&policy";
+  const std::string credentials =
+      make_credentials("GET\n\n\n8888888888\n/bucket/key?response-content-disposition=" + value);
+  EXPECT_EQ(send_presigned(fmt::format("/bucket/key?Expires=8888888888&{}&response-content-disposition={}", credentials,
+                                       http::encode_component(value)))
+                .fields["content-disposition"],
+            value);
+}
+
+// The URL is byte for byte the valid one of `TheHolderOfAUrlCannotRemoveASignedParameter`.
+using KnownIssueSignatureV2 = RequestGuardTest;
+
+TEST_F(KnownIssueSignatureV2, TheChooserOfASignedValueCannotAddAParameter) {
+  run_call({"PUT", "/bucket/key", "data"});
+  const std::string chosen_value = "private&response-content-disposition=attachment";
+  const std::string credentials =
+      make_credentials("GET\n\n\n8888888888\n/bucket/key?response-cache-control=" + chosen_value);
+  const Reply reply = send_presigned(
+      fmt::format("/bucket/key?Expires=8888888888&{}&response-cache-control={}", credentials, chosen_value));
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(reply.status, 200), "reply.status");
 }
 
 TEST_F(RequestGuardTest, HeaderFieldDoesNotOverrideAParameter) {
