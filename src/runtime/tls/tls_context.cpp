@@ -15,6 +15,17 @@ Status make_load_error(std::string_view description, const std::string& file) {
       fmt::format("cannot load the TLS {} \"{}\": {}", description, file, take_tls_error()));
 }
 
+// An authority needs no revocation list, and an outdated one still revokes what it names. Otherwise its expiry would
+// end all new connections of the cluster.
+int tolerate_missing_revocation_list(int is_valid, X509_STORE_CTX* context) {
+  const int error = X509_STORE_CTX_get_error(context);
+  if (error != X509_V_ERR_UNABLE_TO_GET_CRL && error != X509_V_ERR_CRL_HAS_EXPIRED &&
+      error != X509_V_ERR_CRL_NOT_YET_VALID)
+    return is_valid;
+  X509_STORE_CTX_set_error(context, X509_V_OK);
+  return 1;
+}
+
 }  // namespace
 
 Result<TlsContext> load_tls_context(const TlsFiles& files) {
@@ -27,6 +38,7 @@ Result<TlsContext> load_tls_context(const TlsFiles& files) {
   if (!files.ca_file.empty() && SSL_CTX_load_verify_file(context.get(), files.ca_file.c_str()) != 1) {
     return make_load_error("CA file", files.ca_file);
   }
+  X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context.get()), X509_V_FLAG_CRL_CHECK | X509_V_FLAG_CRL_CHECK_ALL);
   if (files.certificate_file.empty() && files.key_file.empty()) return context;
   if (SSL_CTX_use_certificate_chain_file(context.get(), files.certificate_file.c_str()) != 1) {
     return make_load_error("certificate file", files.certificate_file);
@@ -40,7 +52,7 @@ Result<TlsContext> load_tls_context(const TlsFiles& files) {
 
 // An empty `host` would turn the comparison off, and no certificate is issued for "?".
 void expect_tls_host(SSL& session, const std::string& host) {
-  SSL_set_verify(&session, SSL_VERIFY_PEER, nullptr);
+  SSL_set_verify(&session, SSL_VERIFY_PEER, tolerate_missing_revocation_list);
   if (host.empty() || SSL_set1_host(&session, host.c_str()) != 1) SSL_set1_host(&session, "?");
 }
 

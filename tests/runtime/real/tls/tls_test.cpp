@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <openssl/pem.h>
 
 #include <boost/asio/write.hpp>
 #include <deque>
@@ -277,6 +278,44 @@ TEST_F(TlsTest, RefusesACertificateOfAnotherAuthority) {
   ASSERT_TRUE(client_runtime.get_network().enable_tls(create_files("other")).ok());
   EXPECT_TRUE(absl::IsUnavailable(check_echo(client)));
 }
+
+// Appends a revocation list of the self-signed certificate of `files` to its CA file. It expires in `day_count` days.
+void append_revocation_list(const TlsFiles& files, std::int64_t revoked_serial, int day_count) {
+  const TlsContext context = load_tls_context(files).value();
+  const std::unique_ptr<X509_CRL, decltype(&X509_CRL_free)> list(X509_CRL_new(), X509_CRL_free);
+  const std::unique_ptr<ASN1_TIME, decltype(&ASN1_TIME_free)> time(ASN1_TIME_set(nullptr, 0), ASN1_TIME_free);
+  const std::unique_ptr<ASN1_INTEGER, decltype(&ASN1_INTEGER_free)> serial(ASN1_INTEGER_new(), ASN1_INTEGER_free);
+  ASN1_INTEGER_set_int64(serial.get(), revoked_serial);
+  X509_REVOKED* entry = X509_REVOKED_new();
+  X509_REVOKED_set_serialNumber(entry, serial.get());
+  X509_REVOKED_set_revocationDate(entry, time.get());
+  X509_CRL_add0_revoked(list.get(), entry);
+  X509_CRL_set_issuer_name(list.get(), X509_get_subject_name(SSL_CTX_get0_certificate(context.get())));
+  X509_CRL_set1_lastUpdate(list.get(), time.get());
+  X509_CRL_set1_nextUpdate(list.get(), X509_time_adj_ex(time.get(), day_count, 0, nullptr));
+  ASSERT_GT(X509_CRL_sign(list.get(), SSL_CTX_get0_privatekey(context.get()), EVP_sha256()), 0);
+  const std::unique_ptr<BIO, decltype(&BIO_free_all)> file(BIO_new_file(files.ca_file.c_str(), "a"), BIO_free_all);
+  ASSERT_EQ(PEM_write_bio_X509_CRL(file.get(), list.get()), 1);
+}
+
+// The parameter is the number of days until the revocation list expires.
+class RevocationListTest : public TlsTest, public testing::WithParamInterface<int> {
+ protected:
+  Status check_echo_with_list(std::int64_t revoked_serial) {
+    const TlsFiles files = create_files("cluster");
+    append_revocation_list(files, revoked_serial, GetParam());
+    EXPECT_TRUE(runtime.enable_tls(files).ok() && client_runtime.get_network().enable_tls(files).ok());
+    return check_echo(client);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, RevocationListTest, testing::Values(30, -30));
+
+TEST_P(RevocationListTest, RefusesARevokedCertificate) {
+  EXPECT_TRUE(absl::IsUnavailable(check_echo_with_list(/*revoked_serial=*/1)));
+  EXPECT_EQ(request_count, 0);
+}
+
+TEST_P(RevocationListTest, AcceptsAnotherCertificate) { EXPECT_TRUE(check_echo_with_list(/*revoked_serial=*/2).ok()); }
 
 TEST_F(TlsTest, RefusesACertificateForAnotherHost) {
   const TlsFiles files = create_files("cluster");
