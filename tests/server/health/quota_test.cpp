@@ -780,6 +780,34 @@ TEST_F(CellOutageQuotaTest, CountsExactlyIfOneOfTwoPausedCellsResumesAfterAllOth
   expect_room_for_one_object();
 }
 
+// Each of the three cells runs alone in turn, with a new gateway, so that none learns what another has added.
+TEST_F(CellOutageQuotaTest, ThreeIsolatedCellsTogetherStayWithinTheQuota) {
+  constexpr std::size_t kStoredCount = 80;
+  add_objects(kStoredCount, /*is_in_cell=*/true);
+  run_for(3s);
+  std::size_t added_count = 0;
+  for (const auto cell : {1U, 2U}) {
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) kill_node(node);
+    cluster_->kill_process(cluster_->get_gateway_process(0));
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+      if (map_.nodes[node].cell == cell) restart_node(node);
+    }
+    run_for(15s);
+    restart_gateway();
+    const std::size_t earlier_count = added_count;
+    for (int index = 0; index < 200; ++index) {
+      const Bytes key = fmt::format("cell-{}-{}", cell, index);
+      const GroupId group = KeyLocation(make_tenant_key(tenant_, key), map_.groups.size()).get_group();
+      if (map_.nodes[map_.groups[group].disks[0].node].cell != cell) continue;
+      if (!try_put(key).ok()) break;
+      ++added_count;
+      run_for(2s);
+    }
+    EXPECT_GT(added_count, earlier_count);
+  }
+  EXPECT_LE(kStoredCount + added_count, 100);
+}
+
 class TwoCellQuotaTest : public CellOutageQuotaTest {
  protected:
   explicit TwoCellQuotaTest(std::size_t gateway_count = 1) : CellOutageQuotaTest(2, gateway_count) {}
