@@ -1157,6 +1157,16 @@ TEST_F(TwoCellQuotaTest, FirstQuotaThatIsSetDuringTheOutageLeavesRoomForTheCells
   fill_share();
 }
 
+TEST_F(TwoCellQuotaTest, FirstQuotaThatIsSetDuringTheOutageCountsAllButTheCellsLastSeconds) {
+  set_quota(std::nullopt);
+  run_for(1min);
+  fill_cells(100);
+  run_for(2s);
+  kill_cell();  // After 3 s.
+  set_quota_during_outage(100 * kSmallLayout.modeled_size);
+  expect_outage_refusal(try_available_write());
+}
+
 // No ledger has the cell's bytes, which exceed its share. docs/developers/failures.md shows that only a refusal of all
 // writes avoids this.
 using KnownIssueUnevenQuota = TwoCellQuotaTest;

@@ -17,6 +17,9 @@ constexpr int kMinTakeoverTickCount = 6;
 // Without quotas, the ledger serves only a first quota that is set during an outage, so all times are this much longer.
 constexpr int kIdleTickRatio = 30;
 
+// The same at a node that takes writes. Such a quota then misses no more of them than any other may.
+constexpr int kWritingTickRatio = 3;
+
 // Ranks ignore the order of ids, so the outage of a cell or a rack leaves some of the lowest.
 std::uint64_t get_rank_key(NodeId node) { return mix_bits(node + 1ULL); }
 
@@ -35,7 +38,8 @@ bool has_returning_group(const ClusterMap& map, const UsageLedger& ledger) {
 }  // namespace
 
 void UsageKeeper::handle_tick(bool has_quotas) {
-  if (!has_quotas && ++skipped_tick_count_ < kIdleTickRatio) return;
+  if (!has_quotas && ++skipped_tick_count_ < (service_.has_uncounted_changes() ? kWritingTickRatio : kIdleTickRatio))
+    return;
   skipped_tick_count_ = 0;
   for (const NodeId keeper : service_.take_keepers()) {
     silent_tick_count_ = 0;

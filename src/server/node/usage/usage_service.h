@@ -26,6 +26,9 @@ class UsageService {
   // The senders of the ledgers since the last call.
   std::vector<NodeId> take_keepers() { return std::exchange(keepers_, {}); }
 
+  // Whether the stored bytes of this node's groups have changed since the latest measurement that it knows of.
+  [[nodiscard]] bool has_uncounted_changes() const { return !get_changes(counted_time_).empty(); }
+
   [[nodiscard]] LedgerVersion get_version() const { return stored_.version; }
   [[nodiscard]] const UsageLedger& get_ledger() const { return stored_.ledger; }
 
