@@ -14,11 +14,14 @@ constexpr Duration kFlagTimeout = 5s;
 // Exceeds the longest delay between the retries of a collector, each of which writes the flag again.
 constexpr Duration kStalledTimeout = 90s;
 
+// In place of a `DirtyFlagKind`. The nodes count no such key.
+constexpr char kReminderKind = '=';
+
 constexpr int kStalledKeyCount = 8;
 constexpr Duration kStalledWriteTimeout = 500ms;
 
-Bytes make_flag_key_prefix(DirtyFlagKind kind, UniqueId upload_id) {
-  return fmt::format("{}{}{}/", kCollectionKeyPrefix, static_cast<char>(kind), format_id(upload_id));
+Bytes make_flag_key_prefix(char kind, UniqueId upload_id) {
+  return fmt::format("{}{}{}/", kCollectionKeyPrefix, kind, format_id(upload_id));
 }
 
 // The four bytes that extend data with the CRC-32C `crc` to data with `target_crc`.
@@ -37,8 +40,8 @@ Task<Status> put_flag(TenantStore& store, Bytes key, const CollectionState& stat
   return store.put_object(std::move(key), {}, wire::encode(entry));
 }
 
-Task<Status> store_flag_in_group(const TenantStore& store, DirtyFlagKind kind, UniqueId upload_id,
-                                 CollectionState state, Bytes written_key, DirtyFlagKeys& flag_keys) {
+Task<Status> store_flag_in_group(const TenantStore& store, char kind, UniqueId upload_id, CollectionState state,
+                                 Bytes written_key, DirtyFlagKeys& flag_keys, Duration timeout = kFlagTimeout) {
   if (!store.has_format4()) co_return absl::OkStatus();
   TenantStore free_store = store.make_check_store();
   Bytes key = make_flag_key_prefix(kind, upload_id) + format_id(free_store.generate_id());
@@ -47,7 +50,7 @@ Task<Status> store_flag_in_group(const TenantStore& store, DirtyFlagKind kind, U
                             compute_crc32c(make_tenant_key(store.get_tenant(), written_key)));
   // A write that fails or is cancelled may still apply.
   flag_keys.insert(key);
-  const Status status = co_await put_flag(free_store, key, state, kFlagTimeout);
+  const Status status = co_await put_flag(free_store, key, state, timeout);
   if (!absl::IsOutOfRange(status)) co_return convert_busy_to_unavailable(status);
   // A full cluster may refuse the flag, and needs its deletes all the more.
   flag_keys.erase(key);
@@ -57,19 +60,29 @@ Task<Status> store_flag_in_group(const TenantStore& store, DirtyFlagKind kind, U
 }  // namespace
 
 std::optional<UniqueId> parse_dirty_flag_key(std::string_view key) {
-  return find_dirty_flag_kind(key) ? parse_id(key.substr(2, key.find('/') - 2)) : std::nullopt;
+  const bool is_reminder = key.starts_with(Bytes{kCollectionKeyPrefix, kReminderKind});
+  return is_reminder || find_dirty_flag_kind(key) ? parse_id(key.substr(2, key.find('/') - 2)) : std::nullopt;
 }
 
 Task<Status> store_pending_flag(const TenantStore& store, UniqueId upload_id, CollectionState state, Bytes written_key,
                                 DirtyFlagKeys& flag_keys) {
-  return store_flag_in_group(store, DirtyFlagKind::kPending, upload_id, std::move(state), std::move(written_key),
-                             flag_keys);
+  return store_flag_in_group(store, static_cast<char>(DirtyFlagKind::kPending), upload_id, std::move(state),
+                             std::move(written_key), flag_keys);
 }
 
 Task<Status> store_erasure_flag(const TenantStore& store, UniqueId upload_id, CollectionState state,
                                 DirtyFlagKeys& flag_keys) {
-  return store_flag_in_group(store, DirtyFlagKind::kStalled, upload_id, std::move(state),
+  return store_flag_in_group(store, static_cast<char>(DirtyFlagKind::kStalled), upload_id, std::move(state),
                              make_collection_key(upload_id), flag_keys);
+}
+
+// A gateway of 0.7.0 would never remove it.
+Task<Status> store_reminder(const TenantStore& store, UniqueId upload_id, CollectionState state, Duration timeout,
+                            DirtyFlagKeys& flag_keys) {
+  if (!store.is_upgrade_finalized()) co_return absl::OkStatus();
+  Bytes object_key = make_object_key(state.object);
+  co_return co_await store_flag_in_group(store, kReminderKind, upload_id, std::move(state), std::move(object_key),
+                                         flag_keys, timeout);
 }
 
 Task<Status> store_stalled_flag(const TenantStore& store, UniqueId upload_id, CollectionState state,
@@ -78,7 +91,8 @@ Task<Status> store_stalled_flag(const TenantStore& store, UniqueId upload_id, Co
   TenantStore free_store = store.make_check_store();
   Status status;
   for (int index = 0; index < kStalledKeyCount; ++index) {
-    const Bytes key = make_flag_key_prefix(DirtyFlagKind::kStalled, upload_id) + std::to_string(index);
+    const Bytes key =
+        make_flag_key_prefix(static_cast<char>(DirtyFlagKind::kStalled), upload_id) + std::to_string(index);
     free_store.set_options({.deadline = store.get_runtime().now() + kStalledWriteTimeout});
     status = co_await put_flag(free_store, key, state, kStalledTimeout);
     // A write that has failed may still apply.

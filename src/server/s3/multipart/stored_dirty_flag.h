@@ -10,7 +10,7 @@ namespace tierq::s3 {
 
 using DirtyFlagKeys = std::set<Bytes>;
 
-// Returns no value unless `key` is that of a dirty flag.
+// Returns no value unless `key` is that of a dirty flag or a reminder.
 std::optional<UniqueId> parse_dirty_flag_key(std::string_view key);
 
 // Call before a write of `written_key` that may change the upload's garbage. The flag is in the group of that key, so
@@ -22,6 +22,11 @@ Task<Status> store_pending_flag(const TenantStore& store, UniqueId upload_id, Co
 // so no ledger has that change without it. Adds the flag's key to `flag_keys`.
 Task<Status> store_erasure_flag(const TenantStore& store, UniqueId upload_id, CollectionState state,
                                 DirtyFlagKeys& flag_keys);
+
+// Writes a *reminder* in the group of the key of `state.object`. The nodes offer it after `timeout` like a flag, but it
+// casts no doubt on the tenant's stored bytes. Adds its key to `flag_keys`.
+Task<Status> store_reminder(const TenantStore& store, UniqueId upload_id, CollectionState state, Duration timeout,
+                            DirtyFlagKeys& flag_keys);
 
 // Writes a flag in any available group. An upload has few such keys, which its collectors share.
 Task<Status> store_stalled_flag(const TenantStore& store, UniqueId upload_id, CollectionState state,

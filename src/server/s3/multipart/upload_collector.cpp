@@ -26,6 +26,9 @@ constexpr Duration kFlagRemovalDelay = 300ms;
 // From a write's last read of its key or from its flag: one timeout for its shards, and one for its commit.
 constexpr Duration kMaxWriteDuration = 2 * kStoreTimeout;
 
+// Outlasts the checks of a manifest, whose intervals double up to `kMaxWriteDuration`.
+constexpr Duration kReminderTimeout = kMaxWriteDuration + 10s;
+
 bool is_transient(const Status& status) {
   return is_busy(status) || is_outage(status) || absl::IsAlreadyExists(status);
 }
@@ -200,9 +203,18 @@ Task<Status> UploadCollector::check_manifest(TenantStore& store, Step& step) {
   const Result<Record> object = co_await store.read_record(make_object_key(step.state.object));
   if (!object.ok()) co_return object.status();
   if (object->exists && has_upload_id(*object, step.upload_id)) {
-    schedule_flag_removal(tenant, step.upload_id, std::exchange(step.flag_keys, {}));
+    // A reminder replaces the commit's flag, which would turn a full tenant's 507 into 503 until the last check.
+    if (step.manifest_age == kFirstStepDelay) {
+      DirtyFlagKeys reminder_keys;
+      (co_await store_reminder(store, step.upload_id, step.state, kReminderTimeout, reminder_keys)).IgnoreError();
+      schedule_flag_removal(tenant, step.upload_id, std::exchange(step.flag_keys, std::move(reminder_keys)));
+    }
     const Duration age = std::exchange(step.manifest_age, 2 * step.manifest_age);
-    if (age < kMaxWriteDuration) enqueue_step(tenant, step, age);
+    if (age < kMaxWriteDuration) {
+      enqueue_step(tenant, step, age);
+    } else {
+      schedule_flag_removal(tenant, step.upload_id, std::move(step.flag_keys));
+    }
     co_return absl::OkStatus();
   }
   const Result<Record> upload = co_await store.read_record(make_upload_key(step.state.object, step.upload_id));

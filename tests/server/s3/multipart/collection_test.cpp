@@ -130,9 +130,7 @@ TEST_P(UnseenManifestTest, PartsStopCountingAfterAPlainWriteThatNeverSawTheManif
 }
 
 // The completion's flag is gone after its first check, and the later checks are only in its gateway's memory.
-using KnownIssueUnseenManifest = CollectionTest;
-
-TEST_F(KnownIssueUnseenManifest, PartsStopCountingIfTheGatewayStopsBeforeASlowPlainWrite) {
+TEST_F(CollectionTest, PartsStopCountingIfTheGatewayStopsBeforeASlowPlainWrite) {
   TenantStore plain_store(runtime, store, 1);
   const auto writer = simulator.run_task(plain_store.write_bytes("obucket/key", {}, std::nullopt)).value();
   ASSERT_EQ(get_outcome(completion), "200");
@@ -140,6 +138,19 @@ TEST_F(KnownIssueUnseenManifest, PartsStopCountingIfTheGatewayStopsBeforeASlowPl
   restart_gateway(0);
   ASSERT_TRUE(simulator.run_task(plain_store.commit_object(*writer, encode_stored(ObjectMetadata()))).ok());
   simulator.run_for(2min);
+  EXPECT_EQ(sum_part_bytes(), 0);
+}
+
+// The checks' intervals double, and a quota may lag by only 5 s.
+using KnownIssueUnseenManifest = CollectionTest;
+
+TEST_F(KnownIssueUnseenManifest, PartsStopCountingSecondsAfterASlowPlainWrite) {
+  TenantStore plain_store(runtime, store, 1);
+  const auto writer = simulator.run_task(plain_store.write_bytes("obucket/key", {}, std::nullopt)).value();
+  ASSERT_EQ(get_outcome(completion), "200");
+  simulator.run_for(20s);
+  ASSERT_TRUE(simulator.run_task(plain_store.commit_object(*writer, encode_stored(ObjectMetadata()))).ok());
+  simulator.run_for(5s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sum_part_bytes(), 0), "sum_part_bytes");
 }
 
