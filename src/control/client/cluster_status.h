@@ -24,6 +24,8 @@ inline constexpr std::string_view kDiskTime = "disk_time";  // The reservations 
 inline constexpr std::string_view kCpuTime = "cpu_time";    // Of gateways or of nodes.
 inline constexpr std::string_view kNetwork = "network";     // Between gateways and nodes.
 inline constexpr std::string_view kFilledDisks = "filled_disks";  // The time of the disks that hold the data.
+inline constexpr std::string_view kBusiestDisks =
+    "busiest_disks";  // The time of those with most slots for their speed.
 
 struct SlowDisk {
   DiskId disk;

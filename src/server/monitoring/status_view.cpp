@@ -40,6 +40,8 @@ Health assess_health(const ClusterStatus& status) {
   if (status.is_degraded) {
     std::string excess = fmt::format("{:.0f}% of the capacity", 100 * kMaxReservedFraction);
     if (std::ranges::count(status.scarce_resources, kNetwork) > 0) excess = "what the network can serve in time";
+    if (std::ranges::count(status.scarce_resources, kBusiestDisks) > 0)
+      excess = "what the disks with the most slots for their speed can serve";
     if (std::ranges::count(status.scarce_resources, kFilledDisks) > 0)
       excess = "what the disks can serve until the new ones hold their data";
     if (std::ranges::count(status.scarce_resources, kCpuTime) > 0)

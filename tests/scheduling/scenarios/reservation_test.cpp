@@ -52,6 +52,16 @@ TEST_P(ReservationScenario, GoldKeepsItsReservationWhileNewDisksAreEmpty) {
   EXPECT_GT(check::get_disk_share(usage, {IoClass::kRebalance}, interval), 0.05);
 }
 
+TEST_P(ReservationScenario, TheStateIsDegradedWhileSlowedDisksCannotDeliverAReservation) {
+  run_scenario("uneven-slowdown.toml");
+  ASSERT_EQ(check::check_reservation(check::RunView(record_)).status, check::PromiseStatus::kBroken);
+  for (const history::StatusSample& sample : record_.samples.status) {
+    if (sample.time < 5s) EXPECT_FALSE(sample.degraded);
+    if (sample.time < 15s || sample.time > record_.duration) continue;
+    EXPECT_EQ(sample.scarce_resources, std::vector{std::string(kBusiestDisks)}) << to_seconds(sample.time);
+  }
+}
+
 TEST_P(ReservationScenario, ABurstWithinTheReservationIsNotRefused) {
   run_scenario("refused-burst.toml");
   expect_held(check::check_reservation);

@@ -112,7 +112,7 @@ void ActivityMonitor::take_sample(TimePoint now) {
   if (!history_.empty() && now < history_.back().first + kSampleInterval) return;
   if (sample_count_++ <= kWarmUpSampleCount) history_.clear();
   usage_.expire_gateways(now);
-  shortages_.take_sample(usage_, health_.get_capacity(), now);
+  shortages_.take_sample(usage_, health_.get_capacity(), health_.get_recent_deliverable_fraction(), now);
   if (const auto storage = health_.get_storage().estimate_cluster_usage())
     growth_.record_total(storage->shard_bytes, now);
   HistorySample sample = sample_nodes();

@@ -188,6 +188,14 @@ double HealthMonitor::get_deliverable_fraction() const {
   return compute_deliverable_fraction(map_, list_comparable_speeds(map_, reports_));
 }
 
+double HealthMonitor::get_recent_deliverable_fraction() const {
+  if (deliverable_.epoch != map_.epoch || deliverable_.expiry <= sample_time_) {
+    deliverable_ = {get_deliverable_fraction(), map_.epoch,
+                    sample_time_ + kDeliverableLifetimePerGroup * static_cast<int>(map_.groups.size())};
+  }
+  return deliverable_.fraction;
+}
+
 void HealthMonitor::describe_nodes(ClusterStatus& status) const {
   status.min_node_epoch = map_.epoch;
   for (std::size_t id = 0; id < map_.nodes.size(); ++id) {
@@ -317,11 +325,7 @@ ClusterStatus HealthMonitor::make_status() const {
                        .is_mass_failure = maps_.is_mass_failure(),
                        .is_repair_late = repair_pacer_.is_late()};
   describe_nodes(status);
-  if (deliverable_.epoch != map_.epoch || deliverable_.expiry <= sample_time_) {
-    deliverable_ = {get_deliverable_fraction(), map_.epoch,
-                    sample_time_ + kDeliverableLifetimePerGroup * static_cast<int>(map_.groups.size())};
-  }
-  status.deliverable_fraction = deliverable_.fraction;
+  status.deliverable_fraction = get_recent_deliverable_fraction();
   describe_disks(status);
   const std::vector<SlotSet> complete_slots = reports_.list_complete_slots();
   describe_groups(status, complete_slots);

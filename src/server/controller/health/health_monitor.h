@@ -29,6 +29,9 @@ class HealthMonitor {
   // The part of that which the placement of the slots can deliver. Reservations are admitted against it.
   [[nodiscard]] double get_deliverable_fraction() const;
 
+  // The same, from a cache whose lifetime grows with the cluster.
+  [[nodiscard]] double get_recent_deliverable_fraction() const;
+
   [[nodiscard]] double get_repair_share() const { return repair_pacer_.get_share(); }
 
   [[nodiscard]] RepairSettings get_repair_settings() const {
@@ -73,7 +76,7 @@ class HealthMonitor {
   std::vector<DiskId> repair_disks_;
   Epoch repair_disks_epoch_ = 0;
   TimePoint sample_time_;
-  mutable CachedFraction deliverable_;  // Of the last status.
+  mutable CachedFraction deliverable_;
 };
 
 }  // namespace tierq

@@ -102,12 +102,15 @@ std::size_t ShortageDetector::count_unserved_tiers(const UsageTable& usage, doub
 }
 
 // Late event loops lengthen the round trips too, so they are the first cause.
-void ShortageDetector::take_sample(const UsageTable& usage, double capacity, TimePoint now) {
+void ShortageDetector::take_sample(const UsageTable& usage, double capacity, double deliverable_fraction,
+                                   TimePoint now) {
   const bool were_nodes_late = std::exchange(were_nodes_late_, are_nodes_late());
   const bool lacks_cpu = (were_nodes_late && were_nodes_late_) || now < cpu_.cause_expiry;
   const ClusterMap& map = state_.get_map();
   if (std::exchange(filled_epoch_, map.epoch) != map.epoch) filled_fraction_ = compute_filled_fraction(map);
-  const bool lacks_disks = qos::lacks_filled_disks(state_.get_tier_reservations(), capacity, filled_fraction_);
+  const bool lacks_filled_disks = qos::lacks_filled_disks(state_.get_tier_reservations(), capacity, filled_fraction_);
+  const bool lacks_disks =
+      lacks_filled_disks || qos::lacks_filled_disks(state_.get_tier_reservations(), capacity, deliverable_fraction);
   const std::size_t earlier_count = std::exchange(unfilled_tier_count_, 0);
   if (!lacks_cpu && !lacks_disks && now >= network_.cause_expiry) {
     surpluses_.clear();
@@ -123,11 +126,12 @@ void ShortageDetector::take_sample(const UsageTable& usage, double capacity, Tim
       map.groups.size())
     outage_expiry_ = now + usage.get_window();
   if (now >= outage_expiry_) unfilled_tier_count_ = tier_count;
-  filled_disks_.record_tiers(std::min(unfilled_tier_count_, earlier_count), now);
+  (lacks_filled_disks ? filled_disks_ : busiest_disks_)
+      .record_tiers(std::min(unfilled_tier_count_, earlier_count), now);
 }
 
 void ShortageDetector::describe_shortages(ClusterStatus& status, TimePoint now) const {
-  for (const Shortage* shortage : {&cpu_, &filled_disks_, &network_}) {
+  for (const Shortage* shortage : {&cpu_, &filled_disks_, &busiest_disks_, &network_}) {
     const auto tier_count =
         std::ranges::count_if(shortage->tier_expiries, [&](TimePoint expiry) { return now < expiry; });
     if (tier_count == 0) continue;

@@ -7,17 +7,18 @@
 
 namespace tierq {
 
-// Finds the tiers whose reservations go unserved for lack of CPU time, for a slow network or because disks are still
-// empty. That takes both a cause, such as a delay that matters beside the latency allowance, and a tenant that gets
-// less than it is owed.
+// Finds the tiers whose reservations go unserved for lack of CPU time, for a slow network, or because disks are still
+// empty or differ in speed. That takes both a cause, such as a delay that matters beside the latency allowance, and a
+// tenant that gets less than it is owed.
 class ShortageDetector {
  public:
   ShortageDetector(const ControlState& state, const ReportTable& reports) : state_(state), reports_(reports) {}
 
   void record_report(const UsageReport& report, TimePoint now);
 
-  // Call about once a second. `capacity` is that of the disks, in I/O units per second.
-  void take_sample(const UsageTable& usage, double capacity, TimePoint now);
+  // Call about once a second. `capacity` is that of the disks, in I/O units per second, of which the
+  // placement of the slots can deliver `deliverable_fraction`.
+  void take_sample(const UsageTable& usage, double capacity, double deliverable_fraction, TimePoint now);
 
   // Adds to what `status` says of the disks.
   void describe_shortages(ClusterStatus& status, TimePoint now) const;
@@ -42,6 +43,7 @@ class ShortageDetector {
   Epoch filled_epoch_ = 0;
   Shortage cpu_{kCpuTime};
   Shortage filled_disks_{kFilledDisks};
+  Shortage busiest_disks_{kBusiestDisks};
   Shortage network_{kNetwork};
 
   // For each active tenant, the last sample in whose window it reached its reserved rate.
@@ -49,7 +51,7 @@ class ShortageDetector {
 
   // For each active tenant, the I/O units that it got above its reserved rate while a cause was present.
   absl::flat_hash_map<TenantId, double> surpluses_;
-  std::size_t unfilled_tier_count_ = 0;         // The tiers that the last sample found unserved beside empty disks.
+  std::size_t unfilled_tier_count_ = 0;         // The tiers that the last sample found unserved for lack of disks.
   TimePoint outage_expiry_ = TimePoint::min();  // Until then, the usage includes a time in which a group had no quorum.
   bool were_nodes_late_ = false;                // At the previous sample.
 };
