@@ -165,6 +165,41 @@ TEST_F(DiskProtectionTest, DrainIntoTheLargestRackNamesThatRackAndProtectsNewWri
   EXPECT_EQ(outside_shards.size(), kDataShardCount);
 }
 
+// Two members miss the writes, which thus have eight shards with that of a substitute.
+TEST_F(DiskProtectionTest, StatusNamesEveryRackThatTheLossOfASubstituteExposes) {
+  const std::string_view racks = "aaabbbcccdddeee";
+  config_.node.disk_count = 1;
+  start_with_labels(racks, &SimCluster::set_rack);
+  const ClusterMap map = fetch_map();
+  const Bytes stored_key = make_tenant_key(tenant_, campaign::RegisterClient::get_key_name(0));
+  const Group& group = map.groups[KeyLocation(stored_key, map.groups.size()).get_group()];
+  for (const std::size_t slot : {0, 1}) cut_gateway_link(group.disks[slot].node);
+  read_all_keys();
+  expect_ok(client_->write_key(0, kStripeLayout));
+  expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0)));
+  run_for(3s);
+  std::set<NodeId> substitutes;
+  for (const auto& [disk, id] : find_shards(0)) {
+    if (!group.find_slot(disk.node)) substitutes.insert(disk.node);
+  }
+  ASSERT_FALSE(substitutes.empty());
+  for (const NodeId node : substitutes) kill_node(node);
+  std::size_t exposed_count = 0;
+  for (const TimePoint end = cluster_->get_simulator().now() + 5s; cluster_->get_simulator().now() < end;
+       run_for(1ms)) {
+    const ClusterStatus status = fetch_status();
+    if (status.down_node_count < substitutes.size()) continue;
+    const auto shards = find_shards(0);
+    for (const char rack : std::string_view("abcde")) {
+      const auto is_outside = [&](const auto& shard) { return racks[shard.first.node] != rack; };
+      if (std::cmp_greater_equal(std::ranges::count_if(shards, is_outside), kDataShardCount)) continue;
+      ++exposed_count;
+      ASSERT_THAT(status.outlook.rack.value().unprotected_racks, Contains(std::string(1, rack)));
+    }
+  }
+  EXPECT_GT(exposed_count, 0);
+}
+
 // The parameter selects zones instead of racks. The domains cannot all be protected, but b and c can.
 class UnequalDomainTest : public DiskProtectionTest, public testing::WithParamInterface<bool> {
  protected:
