@@ -6,7 +6,7 @@
 #include <ranges>
 #include <utility>
 
-#include "control/placement/cluster_map.h"
+#include "control/placement/quorums.h"
 #include "storage/store/dirty_flag.h"
 
 namespace tierq {
