@@ -89,6 +89,10 @@ class Storage {
   // already, and otherwise from the event loop. It reports no error, because the `scan` will.
   virtual void prefetch(const ScanRange& /*range*/, PrefetchCallback on_cached) { on_cached(); }
 
+  // Drops the cached copies of the values in [begin, end), so that their next reads come from the device. It may drop
+  // others too, and keeps those in the write buffer and the row cache. `on_evicted` runs as for `prefetch`.
+  virtual void evict_range(const Bytes& /*begin*/, const Bytes& /*end*/, PrefetchCallback on_evicted) { on_evicted(); }
+
   // Batches become durable in the order of these calls, and their callbacks run in that order from the event loop.
   // After one write fails, every later write fails.
   virtual void write(WriteBatch batch, WriteCallback on_durable) = 0;

@@ -80,6 +80,12 @@ void SimStorage::prefetch(const ScanRange& range, PrefetchCallback on_cached) {
       finish_read(std::nullopt, [on_cached = std::move(on_cached)](const auto& /*value*/) mutable { on_cached(); }));
 }
 
+void SimStorage::evict_range(const Bytes& begin, const Bytes& end, PrefetchCallback on_evicted) {
+  const auto& [prefix, error] = disk_.uncached_read_error_;
+  if (!error.ok() && begin <= prefix && prefix < end) disk_.set_read_error(prefix, error);
+  on_evicted();
+}
+
 Task<> SimStorage::finish_read(Result<std::optional<StoredValue>> value, ReadCallback on_read) {
   co_await sleep_for(runtime_, disk_.get_config().read_miss_latency);
   on_read(std::move(value));

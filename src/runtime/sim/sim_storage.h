@@ -51,6 +51,11 @@ class SimDisk {
     read_error_ = std::move(error);
   }
 
+  // The same, but only once `evict_range` has covered `prefix`. Until then, the caches have intact copies.
+  void set_uncached_read_error(Bytes prefix, Status error) {
+    uncached_read_error_ = {std::move(prefix), std::move(error)};
+  }
+
   // Makes `batch` durable at once. Fails without effect if the disk is failing, or if the batch's puts do not fit.
   Status apply_batch(const WriteBatch& batch);
 
@@ -89,6 +94,7 @@ class SimDisk {
   Status scan_error_;
   Bytes read_error_prefix_;
   Status read_error_;
+  std::pair<Bytes, Status> uncached_read_error_;
 };
 
 // One process's view of a `SimDisk`, with group commit: a sync covers the batches written before it started.
@@ -105,6 +111,7 @@ class SimStorage final : public Storage {
   bool is_cached(std::string_view key) override;
   Status scan(std::string_view begin, std::string_view end, ScanVisitor visitor) override;
   void prefetch(const ScanRange& range, PrefetchCallback on_cached) override;
+  void evict_range(const Bytes& begin, const Bytes& end, PrefetchCallback on_evicted) override;
   void write(WriteBatch batch, WriteCallback on_durable) override;
   std::uint64_t get_free_bytes() override { return disk_.get_free_bytes(); }
   Volume& get_volume(std::uint8_t disk_index) override;

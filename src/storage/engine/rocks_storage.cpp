@@ -22,6 +22,7 @@
 #include "storage/engine/compaction_space.h"
 #include "storage/engine/deletion_runs.h"
 #include "storage/engine/directories.h"
+#include "storage/engine/file_eviction.h"
 #include "storage/engine/hashed_memtable.h"
 #include "storage/engine/large_values.h"
 #include "storage/engine/log_creation.h"
@@ -287,6 +288,15 @@ class RocksStorage final : public Storage, private EventSource {
       return;
     }
     readers_.submit_job([this, range] { iterate_range(range, kPrefetchReadSize); }, std::move(on_cached));
+  }
+
+  void evict_range(const Bytes& begin, const Bytes& end, PrefetchCallback on_evicted) override {
+    readers_.submit_job(
+        [this, begin, end] {
+          evict_value_files(*database_, directory_->get_pinned_path(), begin, end);
+          block_cache_->get_cache()->EraseUnRefEntries();
+        },
+        std::move(on_evicted));
   }
 
   void write(WriteBatch batch, WriteCallback on_durable) override {

@@ -3,11 +3,13 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <linux/magic.h>
 #include <rocksdb/env.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/uio.h>
+#include <sys/vfs.h>
 
 #include <fstream>
 
@@ -196,16 +198,35 @@ TEST_F(LargeValuesTest, ReadsTablesInThePageCacheOnTheCallingThread) {
   EXPECT_TRUE(is_read);
 }
 
+auto count_input_blocks(int who) {
+  rusage usage{};
+  getrusage(who, &usage);
+  return usage.ru_inblock;  // NOLINT(cppcoreguidelines-pro-type-union-access)
+}
+
+TEST_F(LargeValuesTest, AnEvictedValueIsReadFromTheDevice) {
+  struct statfs file_system{};
+  ASSERT_EQ(statfs(path.c_str(), &file_system), 0);
+  if (file_system.f_type == TMPFS_MAGIC) GTEST_SKIP() << "the file system has no block device";
+  put_values(3);
+  for (int index = 0; index < 100; ++index)
+    ASSERT_TRUE(commit_batch(make_put("small" + std::to_string(index), Bytes(1000, 'x'))).ok());
+  reopen_storage();
+  for (const Bytes key : {"key1", "small50"}) {
+    ASSERT_TRUE(read_value(key, /*allows_file_range=*/false)->has_value());
+    runtime.run_task(await_callback<bool>(
+        runtime, [&](const auto& callback) { storage->evict_range(key, key + '\0', [callback] { callback(true); }); }));
+    const auto block_count = count_input_blocks(RUSAGE_SELF);
+    EXPECT_TRUE(read_value(key, /*allows_file_range=*/false)->has_value());
+    EXPECT_GT(count_input_blocks(RUSAGE_SELF), block_count) << key;
+  }
+}
+
 // Even a read with RWF_NOWAIT submits I/O, and waits if the device's queue is full.
 TEST_F(LargeValuesTest, CallingThreadSubmitsNoIoForAnUncachedValueOrTable) {
   put_values(3);
   for (int index = 0; index < 100; ++index)
     ASSERT_TRUE(commit_batch(make_put("record" + std::to_string(index), Bytes(1000, 'x'))).ok());
-  const auto count_input_blocks = [](int who) {
-    rusage usage{};
-    getrusage(who, &usage);
-    return usage.ru_inblock;  // NOLINT(cppcoreguidelines-pro-type-union-access)
-  };
   for (const auto& [key, extension] : {std::pair{"key1", ".values"}, {"record50", ".sst"}}) {
     reopen_storage();
     for (const fs::directory_entry& entry : fs::directory_iterator(path)) {

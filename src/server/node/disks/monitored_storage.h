@@ -32,6 +32,9 @@ class MonitoredStorage final : public Storage {
   void prefetch(const ScanRange& range, PrefetchCallback on_cached) override {
     storage_.prefetch(range, std::move(on_cached));
   }
+  void evict_range(const Bytes& begin, const Bytes& end, PrefetchCallback on_evicted) override {
+    storage_.evict_range(begin, end, std::move(on_evicted));
+  }
   std::uint64_t get_free_bytes() override { return storage_.get_free_bytes(); }
   Volume& get_volume(std::uint8_t disk_index) override { return storage_.get_volume(disk_index); }
   void reopen_volume(std::uint8_t disk_index, std::optional<std::string> path) override {

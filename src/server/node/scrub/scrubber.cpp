@@ -112,6 +112,13 @@ Result<std::optional<std::vector<CatalogEntry>>> Scrubber::scan_page(std::uint8_
 Task<> Scrubber::scrub_disk(std::uint8_t disk_index, Cursor cursor, bool is_retry) {
   const LogAddress end = node_.disks.get_shards(disk_index).get_log_end();
   (co_await node_.write_records({})).IgnoreError();  // Scans then see all entries up to there.
+  // The index has no direct reads. Whatever is cached after the eviction has come from the device during this pass.
+  if (!cursor.next_address && node_.disks.get_shards(disk_index).has_shard_values()) {
+    const Bytes prefix = make_storage_key(KeySpace::kShardData, disk_index);
+    co_await await_callback<bool>(node_.runtime, [&](const auto& callback) {
+      node_.storage.evict_range(prefix, get_prefix_end(prefix), [callback] { callback(true); });
+    });
+  }
   TimePoint save_time = node_.runtime.now() + kSaveInterval;
   bool is_complete = false;
   while (!node_.disks.is_failed(disk_index)) {

@@ -29,6 +29,11 @@ class DetachableStorage final : public Storage {
       if (user == user_number_) on_cached();
     });
   }
+  void evict_range(const Bytes& begin, const Bytes& end, PrefetchCallback on_evicted) override {
+    storage_.evict_range(begin, end, [this, user = user_number_, on_evicted = std::move(on_evicted)]() mutable {
+      if (user == user_number_) on_evicted();
+    });
+  }
   std::uint64_t get_free_bytes() override { return storage_.get_free_bytes(); }
   Volume& get_volume(std::uint8_t disk_index) override { return storage_.get_volume(disk_index); }
   void reopen_volume(std::uint8_t disk_index, std::optional<std::string> path) override {

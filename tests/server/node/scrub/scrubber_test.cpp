@@ -48,6 +48,18 @@ TEST_F(ScrubberTest, FindsDamageOfTheDeviceBehindThePageCache) {
   EXPECT_EQ(fetch_stats().corrupt_shard_count, damaged_count);
 }
 
+TEST_F(ScrubberTest, FindsDamageOfAShardInTheIndexBehindTheCaches) {
+  config_.controller.initial_format_version = kPreviousFormatVersion;
+  start_cluster();
+  const Bytes prefix = make_storage_key(KeySpace::kShardData, std::uint8_t{0});
+  const SimDisk::Entries entries = cluster_->get_node_disk(0).get_entries();
+  const Bytes& key = entries.lower_bound(prefix)->first;
+  ASSERT_TRUE(key.starts_with(prefix));
+  cluster_->get_node_disk(0).set_uncached_read_error(key, absl::DataLossError("a sector is unreadable"));
+  run_scrub();
+  EXPECT_GT(fetch_stats().corrupt_shard_count, 0);
+}
+
 TEST_F(ScrubberTest, VerifiesTheShardsBehindASlowSector) {
   config_.node.simulate_disks = false;
   start_cluster();
