@@ -214,8 +214,9 @@ TEST_F(LargeValuesTest, AnEvictedValueIsReadFromTheDevice) {
   reopen_storage();
   for (const Bytes key : {"key1", "small50"}) {
     ASSERT_TRUE(read_value(key, /*allows_file_range=*/false)->has_value());
-    runtime.run_task(await_callback<bool>(
-        runtime, [&](const auto& callback) { storage->evict_range(key, key + '\0', [callback] { callback(true); }); }));
+    bool is_evicted = false;
+    storage->evict_range(key, key + '\0', [&] { is_evicted = true; });
+    run_until([&] { return is_evicted; });
     const auto block_count = count_input_blocks(RUSAGE_SELF);
     EXPECT_TRUE(read_value(key, /*allows_file_range=*/false)->has_value());
     EXPECT_GT(count_input_blocks(RUSAGE_SELF), block_count) << key;
