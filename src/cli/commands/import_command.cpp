@@ -40,8 +40,10 @@ void print_result(const ImportResult& result, bool json) {
   if (result.restored_group_count > 0)
     fmt::print("Restored the volume's slot in {} groups.\n", result.restored_group_count);
   if (result.superseded_group_count > 0) {
-    fmt::print("Did not restore its slot in {} groups, because another volume has held that slot since.\n",
-               result.superseded_group_count);
+    fmt::print(
+        "Did not restore its slot in {} groups, because another volume, or a later state of this one, has held "
+        "that slot since.\n",
+        result.superseded_group_count);
   }
   if (result.old_key_count > 0) {
     fmt::print("Skipped {} keys that the cluster lacks, and that are too old to tell from deleted ones.\n",

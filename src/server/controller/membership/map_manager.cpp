@@ -316,12 +316,16 @@ std::optional<MapDelta> MapManager::plan_epoch() {
       for (std::size_t index = 0; index < get_map().nodes[id].disks.size(); ++index)
         rolled_back_disks.insert({id, static_cast<std::uint8_t>(index)});
     }
+    update_lost_store(editor_, reports_, heartbeat);
     register_process(editor_, heartbeat);
     flap_damper_.reset_node(id);
     record_heartbeat(std::move(heartbeat));
   }
   for (auto& [id, zone] : std::exchange(changed_zones_, {})) editor_.edit_node(id).zone = std::move(zone);
   update_liveness();
+  for (std::size_t id = 0; id < get_map().nodes.size(); ++id) {
+    if (get_map().nodes[id].out) record_lost_store(editor_, reports_, static_cast<NodeId>(id));
+  }
   const std::set<DiskId> emptied_disks = update_disks(editor_, reports_, std::move(rolled_back_disks));
   weights_.update_weights(editor_, reports_, runtime_.now());
   update_zone_protection(editor_);

@@ -5,6 +5,7 @@
 #include "runtime/storage_keys.h"
 #include "server/node/startup/voted_epoch_table.h"
 #include "server/s3/bucket/configuration.h"
+#include "server/s3/multipart/stored_upload.h"
 #include "storage/protocol/consensus_key.h"
 #include "storage/protocol/shard_reader.h"
 #include "storage/store/collection_entry.h"
@@ -55,11 +56,18 @@ Task<Result<bool>> check_tail_stripe(MapClient& maps, const KeyedRecord& tail_st
   co_return head->record.version == segment->rank.version;
 }
 
-// Whether `record` deletes what other keys depend on: a bucket, an upload, a part or a tail stripe. It was decided on
-// keys that may have changed since the rollback, so an import leaves it to the clients and collectors to repeat it.
+bool is_abort(std::string_view key, const Record& record) {
+  return !is_tail_stripe_key(key) && get_client_key(key).starts_with(s3::kUploadKeyPrefix) &&
+         s3::is_abort_tombstone(record);
+}
+
+// Whether `record` deletes what other keys depend on: a bucket, a completed upload, a part or a tail stripe. It was
+// decided on keys that may have changed since the rollback, so an import leaves it to the clients and collectors to
+// repeat it.
 bool is_dependent_deletion(std::string_view key, const Record& record) {
   const std::string_view client_key = get_client_key(key);
   if (client_key.starts_with(s3::kDeletedBucketKeyPrefix)) return true;
+  if (is_abort(key, record)) return false;
   return !record.exists && (is_tail_stripe_key(key) || client_key.starts_with(s3::kBucketKeyPrefix) ||
                             client_key.starts_with(s3::kUploadKeyPrefix) ||
                             client_key.starts_with(s3::kPartKeyPrefix) || client_key.starts_with(kCollectionKeyPrefix));
@@ -74,6 +82,8 @@ bool is_importable(const KeyedRecord& entry) {
 bool is_missing_record(const ClusterMap& map, std::string_view key, const Record& record, const Lookup& lookup) {
   // The key's tombstone may have been purged.
   if (lookup.record.version == Version{}) return record.version.epoch >= map.tombstone_epoch;
+  // The content of an upload's key may be a completion, whose manifest can still apply and then needs the parts.
+  if (is_abort(key, record) && lookup.record.exists && lookup.record.get_object_layout().size > 0) return false;
   // A conditional write on a rolled-back value ranks below `record`. One on lifecycle rules stores only a pass's
   // cursor.
   const bool is_cursor = lookup.record.exists && is_lifecycle_key(key);

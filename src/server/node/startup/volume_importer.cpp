@@ -8,6 +8,7 @@
 
 #include "net/rpc/call.h"
 #include "runtime/concurrent_loop.h"
+#include "server/node/disks/monitored_storage.h"
 #include "server/node/startup/feed_journal.h"
 #include "server/node/startup/import_commit.h"
 #include "server/node/startup/import_filter.h"
@@ -87,6 +88,14 @@ bool is_superseded(const Group& group, std::size_t slot, const Group& stored_gro
                                       : last->source_join_epoch != stored_group.join_epochs[slot];
 }
 
+// Whether the controllers have heard of writes that `volume` lacks.
+bool is_snapshot(const ClusterMap& map, const NodeMetadata& metadata, Storage& volume) {
+  if (metadata.node_id >= map.nodes.size()) return false;
+  const NodeInfo& node = map.nodes[metadata.node_id];
+  return std::ranges::count(metadata.store_ids, node.lost_store_id) > 0 &&
+         load_write_count(volume) < node.lost_write_count;
+}
+
 class VolumeImporter {
  public:
   VolumeImporter(MapClient& maps, Storage& volume, StoredMap stored, TenantFilter tenants, ImportOptions options)
@@ -100,6 +109,7 @@ class VolumeImporter {
 
   Task<ImportResult> run_import(const NodeMetadata& metadata) {
     node_id_ = metadata.node_id;
+    is_snapshot_ = is_snapshot(get_map(), metadata, volume_);
     result_.is_foreign = !shares_history();
     if (!result_.is_foreign) {
       first_confirmed_epoch_ = find_first_confirmed_epoch(records_, stored_.map.tombstone_epoch);
@@ -171,7 +181,7 @@ class VolumeImporter {
     if (membership_interval.join_epoch != stored_.map.creation_epoch &&
         !records_.has_sync_marker(membership_interval).value_or(false))
       co_return absl::OkStatus();  // The volume has never caught up.
-    if (is_superseded(get_map().groups[group], slot, get_stored_group(group))) {
+    if (is_snapshot_ || is_superseded(get_map().groups[group], slot, get_stored_group(group))) {
       ++result_.superseded_group_count;
       co_return absl::OkStatus();
     }
@@ -375,6 +385,7 @@ class VolumeImporter {
   StoredMap stored_;
   Epoch first_confirmed_epoch_ = 0;
   NodeId node_id_ = 0;  // Of the volume.
+  bool is_snapshot_ = false;
   TenantFilter tenants_;
   ImportOptions options_;
   ReferenceChecker references_{maps_};

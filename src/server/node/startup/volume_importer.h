@@ -30,11 +30,12 @@ struct ImportResult {
 
   // Left out, also by a repetition.
   std::uint64_t unconfirmed_record_count = 0;
-  std::uint64_t old_key_count = 0;           // The cluster has no record of them, and may have purged their tombstones.
-  std::uint64_t abandoned_key_count = 0;     // Those of them whose group has been abandoned since their write.
-  std::uint64_t superseded_group_count = 0;  // Without a quorum, but another volume has held the slot since.
-  std::uint64_t unreadable_count = 0;        // Shards, and ranges of records or shards.
-  bool is_foreign = false;  // The volume is of another history of the cluster, so it supplied only shards.
+  std::uint64_t old_key_count = 0;        // The cluster has no record of them, and may have purged their tombstones.
+  std::uint64_t abandoned_key_count = 0;  // Those of them whose group has been abandoned since their write.
+  std::uint64_t superseded_group_count =
+      0;                               // Without a quorum, but another volume, or a later state, has held the slot.
+  std::uint64_t unreadable_count = 0;  // Shards, and ranges of records or shards.
+  bool is_foreign = false;             // The volume is of another history of the cluster, so it supplied only shards.
   std::set<TenantId> ambiguous_tenant_ids;  // They may name other tenants on the volume, so their records were skipped.
 
   // A repetition may add more.

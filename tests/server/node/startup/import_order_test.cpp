@@ -37,11 +37,11 @@ class ImportOrderTest : public RollbackTest {
   Record read_record(const Bytes& key) { return run_task(get_objects().read_record(make_context(), key)).value(); }
 
   // The value is the metadata, so one volume restores it.
-  void write_value(const Bytes& key, Bytes value, bool is_conditional = false) {
+  void write_value(const Bytes& key, Bytes value, bool is_conditional = false, const Bytes& content = "x") {
     RequestContext context = make_context();
     if (is_conditional) context.expected_version = read_record(key).version;
-    const auto writer = run_task(get_objects().create_object(context, key, Layout::for_size(1))).value();
-    expect_ok(run_task(writer->write_stripe(0, "x", get_deadline())));
+    const auto writer = run_task(get_objects().create_object(context, key, Layout::for_size(content.size()))).value();
+    expect_ok(run_task(writer->write_stripe(0, content, get_deadline())));
     expect_ok(run_task(writer->commit(std::move(value), get_deadline())));
   }
 
@@ -218,19 +218,54 @@ TEST_P(EarlierReleaseImportTest, RestoresAnUnconfirmedOverwriteFromAFinalizedVol
   EXPECT_EQ(read_record("key").metadata, "new");
 }
 
+TEST_F(ImportOrderTest, RepeatsOnlyTheAbortOfAnUploadThatNobodyIsCompleting) {
+  const auto make_key = [](const char* name) { return s3::make_upload_key({"bucket", name}, {1, 1}); };
+  const auto close_upload = [&](const char* name, std::string_view tombstone_metadata) {
+    RequestContext context = make_context();
+    context.expected_version = read_record(make_key(name)).version;
+    context.tombstone_metadata = tombstone_metadata;
+    expect_ok(run_task(get_objects().delete_object(context, make_key(name))));
+  };
+  for (const char* name : {"aborted", "completed", "resumed"}) write_value(make_key(name), "", false, /*content=*/"");
+  write_value(make_key("completing"), "", false, "a completion");
+  const SimDisk volume = roll_back_volumes([&] {
+    for (const char* name : {"aborted", "resumed", "completing"}) close_upload(name, "aborted");
+    close_upload("completed", "an MD5");
+  });
+  write_value(make_key("resumed"), "", /*is_conditional=*/true, /*content=*/"");
+  expect_ok(mistakes_->import_volumes({volume}));
+  EXPECT_FALSE(read_record(make_key("aborted")).exists);
+  for (const char* name : {"completed", "resumed", "completing"})
+    EXPECT_TRUE(read_record(make_key(name)).exists) << name;
+}
+
+// The controllers had a write count of the volume that shows the snapshot's age.
+TEST_F(ImportOrderTest, ASnapshotThatIsDeclaredLatestServesNoOldValue) {
+  write_value("key", "old");
+  run_for(1s);
+  const SimDisk snapshot = cluster_->get_node_disk(0);
+  write_value("other", "");
+  run_for(5s);
+  const SimDisk last_volume = lose_holders_of_new_value();
+  const ImportResult result = mistakes_->import_volume(snapshot, {.is_latest = true}).value();
+  EXPECT_GT(result.superseded_group_count, 0);
+  run_for(10s);
+  EXPECT_NE(run_task(get_objects().read_record(make_context(), "key")).value_or(Record()).metadata, "old");
+  expect_ok(mistakes_->import_volume(last_volume, {.is_latest = true}).status());
+  run_for(10s);
+  EXPECT_EQ(read_record("key").metadata, "new");
+}
+
 using KnownIssueImport = ImportOrderTest;
 
-TEST_F(KnownIssueImport, RepeatsTheDeletionsOfAnEmptyBucketAndOfAnUpload) {
-  const std::vector<Bytes> keys = {s3::make_bucket_key("empty"), s3::make_upload_key({"bucket", "key"}, {1, 1})};
-  for (const Bytes& key : keys) write_value(key, "");
-  const SimDisk volume = roll_back_volumes([&] {
-    for (const Bytes& key : keys) expect_ok(run_task(get_objects().delete_object(make_context(), key)));
-  });
+TEST_F(KnownIssueImport, RepeatsTheDeletionOfAnEmptyBucket) {
+  const Bytes key = s3::make_bucket_key("empty");
+  write_value(key, "");
+  const SimDisk volume =
+      roll_back_volumes([&] { expect_ok(run_task(get_objects().delete_object(make_context(), key))); });
   expect_ok(mistakes_->import_volumes({volume}));
-  for (const Bytes& key : keys) {
-    const bool exists = read_record(key).exists;
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(exists), "exists");
-  }
+  const bool exists = read_record(key).exists;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(exists), "exists");
 }
 
 // The group is lost throughout, so the volume in between has never voted.
@@ -242,13 +277,11 @@ TEST_F(KnownIssueImport, RestoresASlotThatWasEmptiedTwice) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(result.restored_group_count, 0), "restored_group_count");
 }
 
-// The controllers had a write count of the volume that shows the snapshot's age.
-TEST_F(KnownIssueImport, ASnapshotThatIsDeclaredLatestServesNoOldValue) {
+// The overwrite follows the snapshot within a heartbeat, so no other process knows a later write count.
+TEST_F(KnownIssueImport, ASnapshotOfTheLastMomentThatIsDeclaredLatestServesNoOldValue) {
   write_value("key", "old");
-  run_for(1s);
-  const SimDisk snapshot = cluster_->get_node_disk(0);
-  write_value("other", "");
   run_for(5s);
+  const SimDisk snapshot = cluster_->get_node_disk(0);
   lose_holders_of_new_value();
   expect_ok(mistakes_->import_volume(snapshot, {.is_latest = true}).status());
   run_for(10s);
