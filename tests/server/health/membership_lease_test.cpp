@@ -126,6 +126,21 @@ TEST_F(MembershipLeaseTest, FrozenClocksOfTheGatewayAndFourNodesCauseNoStaleRead
   EXPECT_FALSE(read_on_old_side().ok());
 }
 
+using KnownIssueFrozenMembers = MembershipLeaseTest;
+
+TEST_F(KnownIssueFrozenMembers, FrozenClocksOfTheGatewayAndItsNodesCauseNoStaleRead) {
+  partition_old_nodes();
+  expect_ok(read_on_old_side());
+  std::vector<SimProcess*> processes = {&cluster_->get_gateway_process(1)};
+  for (const NodeId node : old_nodes_) processes.push_back(&cluster_->get_node_process(node));
+  for (SimProcess* process : processes) process->freeze();
+  change_old_nodes(NodeAction::kDeclareLost);
+  ASSERT_TRUE(wait_until_key_deleted());
+  for (SimProcess* process : processes) process->resume();
+  const Status status = read_on_old_side();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
+}
+
 TEST_F(MembershipLeaseTest, AGatewayWithARunningClockNoticesFrozenMembers) {
   partition_old_nodes();
   for (const NodeId node : old_nodes_) cluster_->get_node_process(node).freeze();

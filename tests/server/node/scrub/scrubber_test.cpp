@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 #include <vector>
 
@@ -46,6 +48,16 @@ TEST_F(ScrubberTest, FindsDamageOfTheDeviceBehindThePageCache) {
   get_directory().cached_files.clear();
   run_scrub();
   EXPECT_EQ(fetch_stats().corrupt_shard_count, damaged_count);
+}
+
+using KnownIssueUnreadDamage = ScrubberTest;
+
+TEST_F(KnownIssueUnreadDamage, TheStatusShowsDamageThatNothingHasRead) {
+  start_cluster();
+  damage_shards(/*stride=*/10);
+  run_for(5s);
+  const ClusterStatus status = run_task(cluster_->get_admin().get_status()).value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.is_settled), "is_settled");
 }
 
 TEST_F(ScrubberTest, FindsDamageOfAShardInTheIndexBehindTheCaches) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "base/codec.h"
 #include "control/client/map_client.h"
 #include "control/client/recovery_messages.h"
@@ -334,6 +336,34 @@ TEST_F(IdleOriginalTest, RefusesTheVolumeOnceTheOtherNodesServe) {
   EXPECT_THAT(mistakes_->recover_state().value().refused_nodes, ElementsAre(kCopiedNode));
   EXPECT_TRUE(absl::IsNotFound(head_object(tenant_)));
   write_all_keys();
+}
+
+// Five volumes are of an unrecovered copy, and etcd is lost.
+class CopiedMajorityTest : public IdleOriginalTest {
+ protected:
+  void mount_copied_majority() {
+    kill_data_path();
+    for (NodeId node = 0; node < 5; ++node) cluster_->get_node_disk(node) = copy_.disks[node];
+    restore_stopped_cluster({});
+  }
+};
+
+TEST_F(CopiedMajorityTest, RecoveryIsRefusedOnceTheOriginalHasRun) {
+  recover_copy(/*rotation_count=*/0, /*recovery_count=*/0);
+  write_all_keys();
+  mount_copied_majority();
+  EXPECT_THAT(get_message(mistakes_->recover_state().status()), HasSubstr("several histories"));
+}
+
+using KnownIssueCopiedMajority = CopiedMajorityTest;
+
+TEST_F(KnownIssueCopiedMajority, RecoveryOfAnIdleOriginalTakesNoWriteOfTheCopy) {
+  run_unrecovered_copy();
+  mount_copied_majority();
+  expect_ok(mistakes_->recover_state().status());
+  run_for(30s);
+  const Status status = head_object(tenant_);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
 }
 
 class UnfinalizedCopyTest : public CopiedClusterTest {

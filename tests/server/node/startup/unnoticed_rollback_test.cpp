@@ -280,6 +280,17 @@ TEST_F(AbandonedKeyTest, IsCountedByAnImportThatSkipsIt) {
   EXPECT_EQ(result.abandoned_key_count, 1);
 }
 
+using KnownIssueAbandonedKey = AbandonedKeyTest;
+
+TEST_F(KnownIssueAbandonedKey, IsImportedAfterTheWriteTimeout) {
+  start_and_wait_for_sweep();
+  lose_other_volumes();
+  run_for(5min);
+  campaign::OperatorMistakes(*cluster_).import_volume(cluster_->get_node_disk(holder_), {.is_latest = true}).value();
+  const Bytes value = read_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "old"), "old");
+}
+
 TEST_F(AbandonedKeyTest, IsNotImportedFromAVolumeThatMissedItsDeletion) {
   start_and_wait_for_sweep();
   const SimDisk volume = cluster_->get_node_disk(holder_);

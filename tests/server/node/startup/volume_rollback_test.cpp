@@ -2,6 +2,8 @@
 
 #include <tuple>
 
+#include <gtest/gtest-spi.h>
+
 #include "runtime/concurrent_loop.h"
 #include "server/node/catch_up/source_count.h"
 #include "server/node/startup/volume_fixture.h"
@@ -153,6 +155,17 @@ TEST_P(LastWriteTest, AGatewayDoesNotUndoTheRestoreOfAClusterLongAfterItsWrite) 
   stop_nodes_after_write(/*delay=*/12s);
   start_snapshots(kGroupSize);
   EXPECT_TRUE(absl::IsNotFound(run_task(get_objects().head_object(make_context(), "new")).status()));
+}
+
+using KnownIssueReplayedWrite = LastWriteTest;
+INSTANTIATE_TEST_SUITE_P(, KnownIssueReplayedWrite, testing::Values(kCurrentFormatVersion),
+                         testing::PrintToStringParamName());
+
+TEST_P(KnownIssueReplayedWrite, AGatewayDoesNotUndoTheRestoreOfAClusterJustAfterItsWrite) {
+  stop_nodes_after_write(/*delay=*/2ms);
+  start_snapshots(kGroupSize);
+  const Status status = run_task(look_up_new_key(0, 0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
 }
 
 TEST_P(LastWriteTest, AWriteOfTheLastSecondSurvivesOnLateHolders) {

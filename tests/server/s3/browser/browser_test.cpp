@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "server/s3/browser/form_call.h"
 #include "server/s3/cluster_service_fixture.h"
 #include "server/s3/race_fixture.h"
@@ -176,6 +178,15 @@ TEST_F(BrowserTest, ADelayedAnonymousReadOfAPartBeginsNoResponseOfThePrivateBuck
   ASSERT_EQ(put_acl("private"), "200");
   simulator.run_for(5s);
   EXPECT_THAT(outcomes, testing::ElementsAre("AccessDenied", "AccessDenied"));
+}
+
+using KnownIssuePublicBucket = BrowserTest;
+
+TEST_F(KnownIssuePublicBucket, TheBucketsAclOpensOnlyItsListing) {
+  run_call({"PUT", "/bucket/key", "data", {{"x-amz-acl", "private"}}});
+  make_bucket_public();
+  const std::string outcome = get_outcome(make_unsigned_call("GET", "/first:bucket/key"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "AccessDenied"), "200");
 }
 
 TEST_F(BrowserTest, ASlowLookupOfTheBucketsAccessEndsAtTheRequestsDeadline) {
