@@ -86,7 +86,7 @@ std::vector<GroupId> list_doubtful_groups(const ClusterMap& map, const std::vect
 std::vector<std::string> list_unprotected_domains(const ClusterMap& map, const ReportTable& reports,
                                                   const std::vector<SlotSet>& complete_slots, DomainLevel level) {
   std::set<std::string_view> labels;
-  bool needs_substitutes = false;  // These may be in any domain.
+  bool needs_substitutes = !reports.have_nodes_seen_last_change();  // These may be in any domain.
   const auto add_labels = [&](GroupId id, SlotSet excluded_slots) {
     const DomainSpread spread = make_group_spread(map, reports, id, excluded_slots);
     needs_substitutes = needs_substitutes || !spread.is_readable();

@@ -195,6 +195,14 @@ bool ReportTable::has_merged(NodeId node) const {
   return report != nullptr && report->map_epoch >= node_change_epoch_ && !report->has_pending_merges;
 }
 
+bool ReportTable::have_nodes_seen_last_change() const {
+  for (std::size_t node = 0; node < map_.nodes.size(); ++node) {
+    const NodeReport* report = find_report(static_cast<NodeId>(node));
+    if (map_.nodes[node].up && (report == nullptr || report->map_epoch < node_change_epoch_)) return false;
+  }
+  return true;
+}
+
 std::optional<std::uint32_t> ReportTable::get_free_slot_count(NodeId node) const {
   const NodeReport* report = find_report(node);
   return report == nullptr ? std::nullopt : report->free_slot_count;

@@ -58,6 +58,10 @@ class ReportTable final : public MemberReports {
   // report that it is complete, although the substitute with its shard is gone.
   [[nodiscard]] bool has_merged(NodeId node) const;
 
+  // Whether every node that is up has reported with the last change of any node. Until then, its voters may not have
+  // named the slots that depended on a lost substitute.
+  [[nodiscard]] bool have_nodes_seen_last_change() const;
+
   // 1 without a report.
   [[nodiscard]] double get_relative_speed(DiskId disk) const override;
   [[nodiscard]] double get_background_speed(DiskId disk) const override;
