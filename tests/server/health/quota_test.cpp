@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include "control/client/recovery_messages.h"
 #include "control/client/tenant_table.h"
@@ -1157,28 +1156,13 @@ TEST_F(TwoCellQuotaTest, FirstQuotaThatIsSetDuringTheOutageLeavesRoomForTheCells
   fill_share();
 }
 
-TEST_F(TwoCellQuotaTest, FirstQuotaThatIsSetDuringTheOutageCountsAllButTheCellsLastSeconds) {
-  set_quota(std::nullopt);
-  run_for(1min);
-  fill_cells(100);
-  run_for(2s);
-  kill_cell();  // After 3 s.
-  set_quota_during_outage(100 * kSmallLayout.modeled_size);
-  expect_outage_refusal(try_available_write());
-}
-
-// No ledger has the cell's bytes, which exceed its share. docs/developers/failures.md shows that only a refusal of all
-// writes avoids this.
-using KnownIssueUnevenQuota = TwoCellQuotaTest;
-
-TEST_F(KnownIssueUnevenQuota, CountsACellThatPassedItsShareBeforeTheFirstQuota) {
+TEST_F(TwoCellQuotaTest, CountsACellThatPassedItsShareBeforeTheFirstQuota) {
   set_quota(std::nullopt);
   run_for(1min);
   fill_cells(100);
   kill_cell();
   set_quota_during_outage(100 * kSmallLayout.modeled_size);
-  const Status status = try_available_write();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
+  expect_outage_refusal(try_available_write());
 }
 
 TEST_F(TwoCellQuotaTest, RefusalIsUncertainIfAGroupFailsDirectlyAfterADelete) {

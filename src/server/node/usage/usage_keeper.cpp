@@ -18,7 +18,7 @@ constexpr int kMinTakeoverTickCount = 6;
 constexpr int kIdleTickRatio = 30;
 
 // The same at a node that takes writes. Such a quota then misses no more of them than any other may.
-constexpr int kWritingTickRatio = 3;
+constexpr int kWritingTickRatio = 2;
 
 // Ranks ignore the order of ids, so the outage of a cell or a rack leaves some of the lowest.
 std::uint64_t get_rank_key(NodeId node) { return mix_bits(node + 1ULL); }
