@@ -50,6 +50,12 @@ inline bool check_disk_usable(MapClient& maps, DiskId disk) {
   return maps.get_map().is_disk_up(disk) && check_node_usable(maps, disk.node);
 }
 
+// Whether `node` is up, and is unusable only for lateness or a short silence. A write that needs it to protect a
+// failure domain waits. The wait ends after a second without a reply to a ping, so it needs no controller.
+inline bool check_node_delayed(MapClient& maps, NodeId node) {
+  return maps.get_map().nodes[node].up && !check_node_usable(maps, node) && check_node_responsive(maps, node, 2s);
+}
+
 // Exponential delays between the attempts of one operation. An operation that finds too few nodes outlasts a pause of
 // 5 s and then gives up, so that its client gets a clear error instead of a timeout.
 class Backoff {

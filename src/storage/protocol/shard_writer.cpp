@@ -80,9 +80,13 @@ class WriteRound {
         }
         start_spreading_writes();
         if (!needs_outstanding_writes() && !start_spreading_release()) {
-          if (!is_spread_refused()) break;
-          if (!co_await wait_for_retry(backoff)) co_return last_error_;
-          continue;
+          if (is_spread_refused()) {
+            if (!co_await wait_for_retry(backoff)) co_return last_error_;
+            continue;
+          }
+          if (!needs_delayed_node()) break;
+          context_.record_blocked();
+          if (calls_.get_pending_count() == 0) co_await sleep_until(runtime_, std::min(check_time, context_.deadline));
         }
         outcome = co_await calls_.wait_for_outcome(std::min(check_time, context_.deadline));
       }
@@ -285,6 +289,29 @@ class WriteRound {
   // A busy node is live, so its refusal is no reason to leave a domain unprotected.
   bool is_spread_refused() {
     return is_busy(last_error_) && get_spread({State::kDurable}).get_deficit() > 0 && may_lower_deficit(State::kFailed);
+  }
+
+  // Whether a node that is live, but not usable at the moment, could lower the deficit.
+  [[nodiscard]] bool needs_delayed_node() const {
+    const ClusterMap& map = maps_.get_map();
+    const DomainSpread spread = get_spread({State::kDurable});
+    const std::size_t deficit = spread.get_deficit();
+    const auto can_take_shard = [this](DiskId disk) { return !is_full(disk) && !has_disk_error(disk); };
+    for (std::size_t id = 0; id < map.nodes.size() && deficit > 0; ++id) {
+      const auto node = static_cast<NodeId>(id);
+      const auto is_holder = [&](const Write& write) {
+        return write.location.disk.node == node && write.state == State::kDurable;
+      };
+      if (!map.nodes[node].up || std::ranges::any_of(writes_, is_holder)) continue;
+      const bool is_member = is_assigned_a_shard(node);
+      for (std::size_t index = 0; index < shards_.size(); ++index) {
+        if ((!is_member || location_.get_member(map, index).node == node) &&
+            spread.get_deficit_with(index, node) < deficit && check_node_delayed(maps_, node) &&
+            !list_shard_targets(map, node, can_take_shard).empty())
+          return true;
+      }
+    }
+    return false;
   }
 
   StoredShards make_result() {

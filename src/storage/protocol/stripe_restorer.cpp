@@ -14,16 +14,26 @@ namespace {
 // Bounds the data of the stripes that are being restored.
 constexpr std::uint64_t kBufferCapacity = 8 * kStripeSize;
 
-// Whether a further shard on a usable node would lower the deficit of a stripe that has shards at `locations`.
-bool can_lower_deficit(MapClient& maps, std::string_view key, const Layout& layout, const ShardLocations& locations) {
+bool has_node(const ShardLocations& locations, NodeId node) {
+  return std::ranges::any_of(locations, [&](ShardLocation location) { return location.disk.node == node; });
+}
+
+// Whether a further shard on a usable or delayed node would lower the deficit of a stripe of `record` that has shards
+// at `locations`. A delayed node that the record names has probably only failed to answer, and a copy would delay it
+// more.
+bool can_lower_deficit(MapClient& maps, std::string_view key, const Record& record, const ShardLocations& locations) {
   const ClusterMap& map = maps.get_map();
+  const Layout& layout = record.layout;
   const DomainSpread spread = make_spread(map, KeyLocation(key, map.groups.size()), layout, locations);
   const std::size_t deficit = spread.get_deficit();
   if (deficit == 0) return false;
-  const auto is_usable = [&](DiskId disk) { return check_disk_usable(maps, disk); };
+  const auto is_usable = [&](DiskId disk) {
+    return check_disk_usable(maps, disk) ||
+           (!has_node(record.locations, disk.node) && check_node_delayed(maps, disk.node));
+  };
   for (std::size_t id = 0; id < map.nodes.size(); ++id) {
     const auto node = static_cast<NodeId>(id);
-    if (std::ranges::any_of(locations, [&](ShardLocation location) { return location.disk.node == node; })) continue;
+    if (has_node(locations, node)) continue;
     for (std::size_t index = 0; index < layout.get_shard_count(); ++index) {
       if (spread.get_deficit_with(index, node) < deficit && !list_shard_targets(map, node, is_usable).empty())
         return true;
@@ -37,7 +47,7 @@ ShardLocations select_counted_shards(const ClusterMap& map, const StripeRef& str
   ShardLocations locations = select_independent_shards(map, stripe.key, holders);
   for (const ShardHolder& holder : holders) {
     const auto [shard_index, disk] = holder.location;
-    if (std::ranges::any_of(locations, [&](ShardLocation other) { return other.disk.node == disk.node; })) continue;
+    if (has_node(locations, disk.node)) continue;
     const DomainSpread spread =
         make_spread(map, KeyLocation(stripe.key, map.groups.size()), stripe.record.layout, locations);
     if (spread.get_deficit_with(shard_index, disk.node) < spread.get_deficit()) locations.push_back(holder.location);
@@ -55,7 +65,7 @@ bool has_enough_members(MapClient& maps, std::string_view key, const Lookup& loo
     if (is_present(lookup.shards[index])) present.push_back({index, location.get_member(maps.get_map(), index)});
   }
   return std::ranges::count_if(lookup.shards, is_present) >= static_cast<std::ptrdiff_t>(kCommitQuorum) &&
-         present.size() + 1 >= layout.get_shard_count() && !can_lower_deficit(maps, key, layout, present);
+         present.size() + 1 >= layout.get_shard_count() && !can_lower_deficit(maps, key, lookup.record, present);
 }
 
 }  // namespace
@@ -73,7 +83,7 @@ Task<Result<StoredShards>> StripeRestorer::restore_stripe(StripeRef stripe, IoCo
   ShardHolders holders = co_await reader_.locate_shards(stripe, IoClass::kRepair, context.deadline);
   const ShardLocations present = select_counted_shards(maps_.get_map(), stripe, holders);
   if (select_independent_shards(maps_.get_map(), stripe.key, holders).size() + 1 >= layout.get_shard_count() &&
-      !can_lower_deficit(maps_, stripe.key, layout, present)) {
+      !can_lower_deficit(maps_, stripe.key, stripe.record, present)) {
     co_return StoredShards{.locations = present, .durable = present};
   }
 

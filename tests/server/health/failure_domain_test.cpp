@@ -102,6 +102,60 @@ TEST_F(FailureDomainTest, WritesInProgressReplaceTheNinthShardOfANodeThatIsCutOf
   }
 }
 
+TEST_F(FailureDomainTest, AWriteWaitsForTheNinthShardOfANodeThatPausesBriefly) {
+  start_in_racks(9, 3);
+  SimProcess& node = cluster_->get_node_process(0);
+  const auto resume_node = [&](Duration delay) -> Task<> {
+    co_await sleep_for(cluster_->get_gateway_process(0), delay);
+    cluster_->resume_process(node);
+  };
+  std::uint32_t key = 0;
+  for (const Duration duration : {60ms, 200ms, 600ms}) {
+    cluster_->pause_process(node);
+    TaskScope tasks;
+    tasks.spawn(resume_node(duration));
+    expect_ok(client_->write_key(++key, kStripeLayout));
+    EXPECT_EQ(count_outside_shards(key), 6) << to_seconds(duration);
+    run_for(3s);
+  }
+}
+
+TEST_F(FailureDomainTest, WritesWaitForTheNinthShardOfANodeBehindASaturatedLink) {
+  start_in_racks(9, 3);
+  cluster_->get_node_process(0).set_link_capacity({.bits_per_second = 20e6});
+  std::size_t unprotected_count = 0;
+  std::size_t write_count = 0;
+  const auto write_objects = [&](std::uint32_t first_key) -> Task<> {
+    for (std::uint32_t key = first_key; key < first_key + 4; ++key) {
+      const Layout layout = Layout::for_size(kStripeSize);
+      const auto writer = co_await get_objects().create_object(make_context(), std::to_string(key) + "-large", layout);
+      expect_ok(co_await writer.value()->write_stripe(0, Bytes(layout.size, 'x'), get_deadline()));
+      const Bytes stored_key = make_tenant_key(tenant_, std::to_string(key) + "-large");
+      ShardCatalog catalog(cluster_->get_node_storage(0), 0);
+      const auto tail = catalog.scan_log_tail().value();
+      const bool has_shard =
+          std::ranges::any_of(tail, [&](const CatalogEntry& entry) { return entry.id.key == stored_key; }) ||
+          !catalog.find_older_shards(stored_key, {.epoch = std::numeric_limits<Epoch>::max()}, 1).value().empty();
+      unprotected_count += has_shard ? 0 : 1;
+      ++write_count;
+    }
+  };
+  TaskScope tasks;
+  for (std::uint32_t index = 0; index < 8; ++index) tasks.spawn(write_objects(4 * index));
+  ASSERT_TRUE(wait_until([&] { return write_count == 32; }));
+  EXPECT_EQ(unprotected_count, 0);
+}
+
+TEST_F(FailureDomainTest, WritesWaitOnlyASecondForASilentNodeWithoutAController) {
+  start_in_racks(9, 3);
+  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
+    cluster_->kill_process(cluster_->get_controller_process(index));
+  cluster_->pause_process(cluster_->get_node_process(0));
+  const TimePoint start_time = cluster_->get_simulator().now();
+  for (std::uint32_t key = 0; key < 20; ++key) expect_ok(client_->write_key(key, kStripeLayout));
+  EXPECT_LT(cluster_->get_simulator().now() - start_time, 2s);
+}
+
 TEST_F(FailureDomainTest, WritesGoOnAndTheStatusNamesTheRacksThatCannotBeProtected) {
   start_in_racks(9, 3);
   EXPECT_THAT(fetch_unprotected_racks(), testing::IsEmpty());
