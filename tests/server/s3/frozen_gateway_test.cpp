@@ -68,7 +68,7 @@ class KnownIssueFrozenCluster : public FrozenGatewayTest {
     SimProcess& process = cluster_->get_gateway_process(1);
     co_await sleep_for(process, delay);
     for (NodeId node = 0; node < cluster_->get_node_count(); ++node) cluster_->get_node_process(node).freeze();
-    co_await sleep_for(process, kBucketLeaseDuration);
+    co_await sleep_for(process, kBucketLeaseDuration * 11 / 10);
     for (NodeId node = 0; node < cluster_->get_node_count(); ++node) cluster_->get_node_process(node).resume();
   }
 };
