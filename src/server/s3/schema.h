@@ -30,6 +30,8 @@ std::optional<UniqueId> parse_id(std::string_view text);
 struct BucketMetadata {
   Duration creation_time{};
   std::string location;
+  wire::Format4Marker format4_marker;
+  Epoch deletion_epoch = 0;  // Of the tombstone that this bucket has replaced. Set only in a group that was abandoned.
 };
 
 struct ObjectMetadata {

@@ -110,6 +110,7 @@ Task<Result<BucketIdentity>> BucketCache::find_bucket(TenantStore& store, std::s
     // The first write of a key found no tombstone, so every write to an earlier bucket was settled by then.
     const BucketIdentity identity{.creation_time = metadata->creation_time,
                                   .first_own_epoch = record.get_rank().position.step > 1 ? record.version.epoch + 1 : 0,
+                                  .deletion_epoch = metadata->deletion_epoch,
                                   .is_marked = record.get_object_layout().size > 0};
     if (!identity.is_marked) {
       if (Lease& lease = find_or_add_lease(cache_key); lookup->expiry > lease.expiry)

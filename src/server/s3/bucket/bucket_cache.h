@@ -31,6 +31,7 @@ Task<Status> wait_for_lease_expiry(const TenantStore& store, std::string_view su
 struct BucketIdentity {
   Duration creation_time{};   // Tells the bucket from others that have had its name.
   Epoch first_own_epoch = 0;  // A write from this epoch or a later one was not meant for one of those.
+  Epoch deletion_epoch = 0;   // See `BucketMetadata`.
   bool is_marked = false;
 };
 

@@ -83,7 +83,7 @@ Task<Status> abort_orphaned_uploads(Operation& operation) {
 }
 
 // The writer is created first, so that its commit fails if another bucket has had the name since the listing.
-Task<Status> store_bucket(Operation& operation, const BucketMetadata& metadata) {
+Task<Status> store_bucket(Operation& operation, BucketMetadata metadata) {
   TenantStore& store = operation.store;
   const auto writer = co_await store.create_writer(make_bucket_key(operation.get_name().bucket), 0, Version{});
   if (!writer.ok()) co_return writer.status();
@@ -103,6 +103,8 @@ Task<Status> store_bucket(Operation& operation, const BucketMetadata& metadata) 
   if (was_deleted) {
     if (Status status = co_await abort_orphaned_uploads(operation); !status.ok()) co_return status;
   }
+  if (has_tombstone && store.get_abandonment_epoch(make_bucket_key(operation.get_name().bucket)) != 0)
+    metadata.deletion_epoch = (*writer)->get_previous_record().version.epoch;
   if (Status status = co_await store.write_only_stripe(**writer, {}); !status.ok()) co_return status;
   const Status status = co_await store.commit_object(**writer, encode_stored(metadata));
   if (!status.ok() || !was_deleted) co_return status;

@@ -29,9 +29,11 @@ class OrphanClassifier {
   }
 
   // Whether `record` is from before a time at which the bucket's name was seen empty. Before an abandonment, it may
-  // belong to a bucket that came after the surviving tombstone, and whose record is lost.
+  // belong to a bucket that came after the surviving tombstone, and whose record is lost. That does not hold for a
+  // tombstone from after the abandonment.
   [[nodiscard]] bool is_old(const Record& record) const {
-    return record.version.epoch >= abandonment_epoch_ && record.version.epoch < bucket_.first_own_epoch;
+    return std::max(record.version.epoch, bucket_.deletion_epoch) >= abandonment_epoch_ &&
+           record.version.epoch < bucket_.first_own_epoch;
   }
 
   Task<Result<bool>> check_orphaned(TenantStore& store, const Record& record) {

@@ -161,5 +161,19 @@ TEST_F(RecreatedBucketTest, CreateBucketAfterAnAbandonmentRestoresTheObjectsAndU
   EXPECT_EQ(get_outcome({"GET", upload}), "200");
 }
 
+// The object is lost in the abandonment, and an import commits its record again.
+TEST_F(RecreatedBucketTest, AnImportedObjectOfABucketThatWasDeletedAfterTheAbandonmentStaysDeleted) {
+  run_call({"PUT", "/bucket/key", "data"});
+  const auto object = store.tenants[1].at("obucket/key");
+  store.erase_record(1, "obucket/key");
+  simulator.run_for(store.write_timeout);
+  store.abandonment_epoch = store.get_write_epochs().current;
+  ASSERT_EQ(get_outcome({"DELETE", "/bucket"}), "204");
+  ASSERT_EQ(get_outcome({"PUT", "/bucket"}), "200");
+  store.tenants[1]["obucket/key"] = object;
+  EXPECT_EQ(get_outcome({"GET", "/bucket/key"}), "NoSuchKey");
+  EXPECT_THAT(run_call({"GET", "/bucket"}).get_values("//Key"), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace tierq::s3
