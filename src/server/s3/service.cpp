@@ -58,11 +58,6 @@ Status check_expected_owner(const Request& request, std::string_view tenant_name
 
 // Objects have no ACLs, so a request's ACL is accepted only where the bucket provides it.
 Task<Status> check_object_acl(Operation& operation, bool is_public) {
-  // Clients such as rclone send "private" with every upload, and most tenants can have no public bucket.
-  if (!is_public &&
-      describe_error(operation.access.make_anonymous_identity(operation.identity.tenant_name).status()).code ==
-          kAccessDenied.code)
-    co_return absl::OkStatus();
   // Like the check of the bucket itself, it is free, and the request's admission follows.
   const Result<bool> is_bucket_public =
       co_await operation.access.check_bucket_public(operation.store, operation.get_name().bucket);

@@ -335,6 +335,12 @@ TEST_F(BrowserTest, AnObjectRefusesThePrivateAclInAPublicBucket) {
   for (const Call& call : calls) EXPECT_LT(run_call(call).status, 300) << call.target;
 }
 
+TEST_F(BrowserTest, AnObjectRefusesThePrivateAclWhileAPublicBucketLacksItsClass) {
+  make_bucket_public();
+  get_first_policy().classes.clear();
+  EXPECT_EQ(get_outcome({"PUT", "/bucket/key", "data", {{"x-amz-acl", "private"}}}), "NotImplemented");
+}
+
 TEST_F(BrowserTest, SignedUploadsWithAnAclReachAnyNumberOfBuckets) {
   make_bucket_public();
   for (int index = 0; index < 100; ++index) run_call({"PUT", fmt::format("/bucket{}", index)});
