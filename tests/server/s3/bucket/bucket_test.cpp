@@ -165,7 +165,7 @@ TEST_F(RecreatedBucketTest, CreateBucketAfterAnAbandonmentRestoresTheObjectsAndU
 TEST_F(RecreatedBucketTest, AnImportedObjectOfABucketThatWasDeletedAfterTheAbandonmentStaysDeleted) {
   run_call({"PUT", "/bucket/key", "data"});
   const auto object = store.tenants[1].at("obucket/key");
-  store.erase_record(1, "obucket/key");
+  store.tenants[1].erase("obucket/key");
   simulator.run_for(store.write_timeout);
   store.abandonment_epoch = store.get_write_epochs().current;
   ASSERT_EQ(get_outcome({"DELETE", "/bucket"}), "204");
