@@ -8,6 +8,7 @@
 #include "server/node/startup/import_commit.h"
 #include "server/node/startup/import_filter.h"
 #include "server/node/startup/voted_epoch_table.h"
+#include "server/s3/schema.h"
 #include "storage/protocol/abandoned_write.h"
 #include "storage/protocol/record_reader.h"
 #include "storage/protocol/stripe_restorer.h"
@@ -29,15 +30,23 @@ bool requires_import(MapClient& maps, GroupId group, Epoch epoch) {
          maps.get_feed().get_history().starts_after({.version = epoch});
 }
 
+// The other conditional writes are steps of the S3 layer, such as a manifest, whose parts an abort may have collected.
+bool is_plain_s3_object(const KeyedRecord& entry) {
+  if (entry.key.size() <= sizeof(TenantId) || entry.key[sizeof(TenantId)] != s3::kObjectKeyPrefix) return false;
+  const auto metadata = s3::decode_stored<s3::ObjectMetadata>(entry.record.metadata);
+  return metadata.ok() && metadata->part_count == 0;
+}
+
 // Whether the write of the unconfirmed `entry` may apply now even if it was never answered.
 bool may_apply_late(const ClusterMap& map, const KeyedRecord& entry) {
   const Record& record = entry.record;
   if (!map.is_upgrade_finalized()) return false;
   // A plain delete needs no shards, and may apply as it does from a member that has kept its slot.
   if (!record.exists && !record.position) return true;
-  // Collections rely on an expired write never applying. A conditional object may be a manifest without its parts.
+  // Collections rely on an expired write never applying.
   return record.version.epoch >= map.min_write_epoch &&
-         (!record.exists || (!record.position && !record.whole_layout && !is_tail_stripe_key(entry.key)));
+         (!record.exists ||
+          ((!record.position || is_plain_s3_object(entry)) && !record.whole_layout && !is_tail_stripe_key(entry.key)));
 }
 
 // Seven members had a confirmed record, so the group still has it unless seven have restarted or joined since. The node

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "server/node/startup/volume_fixture.h"
+#include "server/s3/schema.h"
 #include "storage/campaign/operator_mistakes.h"
 #include "storage/protocol/acknowledged_writes.h"
 
@@ -12,7 +13,6 @@ namespace {
 // The key has the value "old" in every snapshot. Gateway 0 writes, and gateway 1 reads.
 class UnnoticedRollbackTest : public VolumeFixture {
  protected:
-  static constexpr std::string_view kKey = "changed";
   static constexpr std::string_view kDeleted = "404";
   static constexpr std::string_view kUnavailable = "503";
 
@@ -39,22 +39,24 @@ class UnnoticedRollbackTest : public VolumeFixture {
     }
   }
 
-  [[nodiscard]] Bytes get_stored_key() const { return make_tenant_key(tenant_, kKey); }
+  [[nodiscard]] Bytes get_stored_key() const { return make_tenant_key(tenant_, key_); }
 
-  void write_value(const Bytes& value, std::string_view key = kKey) {
+  void write_value(const Bytes& value) { write_value(value, key_); }
+
+  void write_value(const Bytes& value, std::string_view key) {
     const auto layout = Layout::for_size(value.size());
     const auto writer = run_task(get_objects().create_object(make_context(), Bytes(key), layout)).value();
     expect_ok(run_task(writer->write_stripe(0, value, get_deadline())));
     expect_ok(run_task(writer->commit({}, get_deadline())));
   }
 
-  void delete_value() { expect_ok(run_task(get_objects().delete_object(make_context(), Bytes(kKey)))); }
+  void delete_value() { expect_ok(run_task(get_objects().delete_object(make_context(), Bytes(key_)))); }
 
   // Returns the value, `kDeleted` or `kUnavailable`.
   Bytes read_value(std::size_t gateway_index = 1, Duration timeout = 10s) {
     const RequestContext context{.tenant = tenant_,
                                  .deadline = cluster_->get_gateway_process(gateway_index).now() + timeout};
-    const auto reader = run_task(cluster_->get_gateway(gateway_index).get_objects().open_object(context, Bytes(kKey)));
+    const auto reader = run_task(cluster_->get_gateway(gateway_index).get_objects().open_object(context, Bytes(key_)));
     if (!reader.ok()) return Bytes(absl::IsNotFound(reader.status()) ? kDeleted : kUnavailable);
     return run_task((*reader)->read_stripe(0, context.deadline)).value_or(Bytes(kUnavailable));
   }
@@ -85,7 +87,7 @@ class UnnoticedRollbackTest : public VolumeFixture {
   // As if the current volumes had received only the first commit round, or the writer had run 0.6.0.
   void clear_current_confirmations() {
     for (const NodeId node : current_nodes_)
-      clear_confirmations(cluster_->get_simulator(), cluster_->get_node_disk(node), kKey);
+      clear_confirmations(cluster_->get_simulator(), cluster_->get_node_disk(node), key_);
   }
 
   // Runs the snapshots until the nodes with current volumes have lost their slots in the key's group.
@@ -115,7 +117,7 @@ class UnnoticedRollbackTest : public VolumeFixture {
     const Bytes prefix = make_storage_key(KeySpace::kRecord);
     bool is_found = false;
     expect_ok(cluster_->get_node_storage(node).scan(prefix, get_prefix_end(prefix), [&](auto key, auto value) {
-      const std::optional<Record> record = key.ends_with(kKey) ? wire::decode<Record>(value) : std::nullopt;
+      const std::optional<Record> record = key.ends_with(key_) ? wire::decode<Record>(value) : std::nullopt;
       is_found = record && !record->exists && record->is_confirmed;
       return !is_found;
     }));
@@ -124,6 +126,7 @@ class UnnoticedRollbackTest : public VolumeFixture {
 
   static Task<> store_outcome(Task<Status> task, std::optional<Status>& outcome) { outcome = co_await task; }
 
+  std::string_view key_ = "changed";
   std::vector<NodeId> snapshot_nodes_;
   std::vector<NodeId> current_nodes_;
 };
@@ -135,7 +138,7 @@ TEST_F(UnnoticedRollbackTest, AThreadReadsADeleteWhoseVotesReachedAnotherAfterTh
   Simulator& simulator = cluster_->get_simulator();
   SimProcess& writer = cluster_->get_gateway_process(0);
   std::optional<Status> outcome;
-  writer.spawn(store_outcome(get_objects().delete_object(make_context(), Bytes(kKey)), outcome));
+  writer.spawn(store_outcome(get_objects().delete_object(make_context(), Bytes(key_)), outcome));
   ASSERT_TRUE(simulator.run_until([&] { return has_confirmed_tombstone(snapshot_nodes_[0]); }, 1s));
   ASSERT_FALSE(outcome);
   cluster_->pause_process(writer);
@@ -353,7 +356,7 @@ TEST_F(UnnoticedRollbackTest, AnUnconfirmedWriteSurvivesOnMembersThatStartWithTh
 TEST_F(UnnoticedRollbackTest, AnInterruptedPutOnTwoSnapshotsReplacesNoObject) {
   shorten_collection();
   start_and_save_snapshots({7, 8});
-  auto writer = run_task(get_objects().create_object(make_context(), Bytes(kKey), Layout::for_size(3))).value();
+  auto writer = run_task(get_objects().create_object(make_context(), Bytes(key_), Layout::for_size(3))).value();
   expect_ok(run_task(writer->write_stripe(0, "new", get_deadline())));
   run_for(100ms);
   for (const NodeId node : snapshot_nodes_)
@@ -478,9 +481,31 @@ TEST_F(FormerHolderTest, HandsOverAnUnconfirmedConditionalDelete) {
     cluster_->save_disk_snapshot(node);
   }
   RequestContext context = make_context();
-  context.expected_version = run_task(get_objects().read_record(context, Bytes(kKey))).value().version;
-  expect_ok(run_task(get_objects().delete_object(context, Bytes(kKey))));
+  context.expected_version = run_task(get_objects().read_record(context, Bytes(key_))).value().version;
+  expect_ok(run_task(get_objects().delete_object(context, Bytes(key_))));
   EXPECT_EQ(read_after_unconfirmed_return(), kDeleted);
+}
+
+// The parameter is whether the object is a manifest, which may have lost its parts.
+class FormerConditionalHolderTest : public FormerHolderTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, FormerConditionalHolderTest, testing::Bool());
+
+TEST_P(FormerConditionalHolderTest, HandsOverAnUnconfirmedConditionalPutUnlessItIsAManifest) {
+  key_ = "obucket/key";
+  start_and_save_snapshots();
+  // The other nodes would commit their copies of the proposal.
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+    if (std::ranges::count(snapshot_nodes_, node) + std::ranges::count(current_nodes_, node) > 0) continue;
+    snapshot_nodes_.push_back(node);
+    cluster_->save_disk_snapshot(node);
+  }
+  RequestContext context = make_context();
+  context.expected_version = run_task(get_objects().read_record(context, Bytes(key_))).value().version;
+  const auto writer = run_task(get_objects().create_object(context, Bytes(key_), Layout::for_size(3))).value();
+  expect_ok(run_task(writer->write_stripe(0, "new", get_deadline())));
+  const s3::ObjectMetadata metadata{.part_count = GetParam() ? 1U : 0U};
+  expect_ok(run_task(writer->commit(s3::encode_stored(metadata), get_deadline())));
+  EXPECT_EQ(read_after_unconfirmed_return(), GetParam() ? "old" : "new");
 }
 
 TEST_F(FormerHolderTest, AnUnconfirmedPutUndoesNoLaterConditionalWrite) {
@@ -488,8 +513,8 @@ TEST_F(FormerHolderTest, AnUnconfirmedPutUndoesNoLaterConditionalWrite) {
   write_value("new");
   const Bytes value = read_after_unconfirmed_return([this] {
     RequestContext context = make_context();
-    context.expected_version = run_task(get_objects().read_record(context, Bytes(kKey))).value().version;
-    expect_ok(run_task(get_objects().delete_object(context, Bytes(kKey))));
+    context.expected_version = run_task(get_objects().read_record(context, Bytes(key_))).value().version;
+    expect_ok(run_task(get_objects().delete_object(context, Bytes(key_))));
   });
   EXPECT_EQ(value, kDeleted);
 }
@@ -597,7 +622,7 @@ TEST_F(KnownIssueRollbackEvidence, NoReadIsStaleIfTheWritersGatewayReturnsWithin
 TEST_F(KnownIssueRollbackEvidence, MembersWithOnlyAShardOfTheWritePreventAStaleRead) {
   config_.node_count = kGroupSize + 2;
   start_and_save_snapshots();
-  const auto writer = run_task(get_objects().create_object(make_context(), Bytes(kKey), Layout::for_size(3))).value();
+  const auto writer = run_task(get_objects().create_object(make_context(), Bytes(key_), Layout::for_size(3))).value();
   expect_ok(run_task(writer->write_stripe(0, "new", get_deadline())));
   run_for(100ms);
   for (const NodeId node : current_nodes_) kill_node(node);
