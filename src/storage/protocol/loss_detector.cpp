@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "control/placement/shard_targets.h"
 #include "net/rpc/call.h"
 #include "storage/protocol/node_health.h"
 
@@ -16,7 +17,7 @@ constexpr Duration kProbeTimeout = 500ms;
 constexpr Duration kMaxQueueingDelay = 8s;
 
 // The delay is a node's own if at least twice as many others have answered, each in a quarter of the time. It is then
-// awaited only this long.
+// awaited only this long, if other nodes can replace it.
 constexpr Duration kMaxLateNodeDelay = 1s;
 constexpr int kLateFactor = 4;
 
@@ -72,6 +73,19 @@ bool LossDetector::has_known_fault() const {
   });
 }
 
+// Otherwise a restoration would send their shards to late nodes again. It has done so if a node that an earlier check
+// gave up is a holder once more. With failure domains, a stripe may need all nine shards.
+bool LossDetector::can_replace_nodes(const absl::btree_set<NodeId>& late_nodes) const {
+  const ClusterMap& map = maps_.get_map();
+  if (std::ranges::any_of(late_nodes, [&](NodeId node) { return unanswered_nodes_.contains(node); })) return false;
+  const bool has_domains = std::ranges::any_of(
+      late_nodes, [&](NodeId node) { return !map.nodes[node].rack.empty() || !map.nodes[node].zone.empty(); });
+  const auto is_prompt = [&](DiskId disk) {
+    return !late_nodes.contains(disk.node) && !is_node_late(maps_, disk.node);
+  };
+  return count_target_nodes(map, is_prompt) >= (has_domains ? kGroupSize : kGroupSize - 1);
+}
+
 Task<LossDetector::Replies> LossDetector::probe_nodes(absl::btree_set<NodeId> nodes, TimePoint deadline) {
   const auto is_responsive = [&](NodeId node) { return check_node_responsive(maps_, node); };
   absl::erase_if(nodes, std::not_fn(is_responsive));
@@ -88,7 +102,8 @@ Task<LossDetector::Replies> LossDetector::probe_nodes(absl::btree_set<NodeId> no
         co_await calls.wait_for_outcome(std::min(deadline, runtime_.now() + get_health_check_interval(maps_)));
     if (!outcome) {
       const bool is_any_responsive = std::ranges::count_if(nodes, is_responsive) > 0;  // Pings all of them.
-      const bool is_late = replies.size() >= 2 * nodes.size() && runtime_.now() - start_time >= late_delay;
+      const bool is_late =
+          replies.size() >= 2 * nodes.size() && runtime_.now() - start_time >= late_delay && can_replace_nodes(nodes);
       if (runtime_.now() >= deadline || (runtime_.now() >= silence_deadline && !is_any_responsive) || is_late) break;
       continue;
     }
@@ -99,6 +114,7 @@ Task<LossDetector::Replies> LossDetector::probe_nodes(absl::btree_set<NodeId> no
     if (outcome->result.ok()) silence_deadline = std::max(silence_deadline, now + (now - start_time));
     if (outcome->result.ok()) replies[node] = std::move(*outcome->result);
   }
+  unanswered_nodes_.merge(nodes);
   co_return replies;
 }
 

@@ -63,6 +63,7 @@ class LossDetector {
   [[nodiscard]] bool has_changed(GroupId group, const GroupHolders& entry) const;
   [[nodiscard]] bool has_known_fault() const;
   [[nodiscard]] bool is_check_recent() const;
+  [[nodiscard]] bool can_replace_nodes(const absl::btree_set<NodeId>& late_nodes) const;
   Task<Replies> probe_nodes(absl::btree_set<NodeId> nodes, TimePoint deadline);
 
   // Yields the working disks of the holders' nodes. The map is then at least as new as those nodes' maps.
@@ -74,6 +75,7 @@ class LossDetector {
   Duration check_duration_{};
   bool has_unchecked_holders_ = false;
   absl::btree_map<GroupId, GroupHolders> groups_;
+  absl::btree_set<NodeId> unanswered_nodes_;  // In any check.
 };
 
 }  // namespace tierq

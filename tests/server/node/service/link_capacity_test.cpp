@@ -101,6 +101,40 @@ TEST_F(LinkCapacityTest, NodeWithALongQueueDelaysTheCheckOfAWriteOnlyBriefly) {
   EXPECT_LT(to_seconds(gateway.now() - start_time), 3);
 }
 
+// Every write needs a node behind a slow link: two of eleven, with two others down, or one of three racks.
+class NeededLateNodeTest : public LinkCapacityTest, public testing::WithParamInterface<bool> {
+ protected:
+  Task<> write_objects(int writer_index, std::vector<Status>& outcomes) {
+    for (int index = 0; index < 3; ++index) {
+      const TimePoint deadline = cluster_->get_simulator().now() + 30s;
+      const auto writer = co_await get_objects().create_object(
+          {.tenant = tenant_, .deadline = deadline}, std::to_string((writer_index * 3) + index), kFullStripeLayout);
+      Status status = writer.status();
+      if (status.ok()) status = co_await (*writer)->write_stripe(0, Bytes(kStripeSize, 'x'), deadline);
+      if (status.ok()) status = co_await (*writer)->commit({}, deadline);
+      outcomes.push_back(status);
+    }
+  }
+};
+INSTANTIATE_TEST_SUITE_P(, NeededLateNodeTest, testing::Bool());
+
+TEST_P(NeededLateNodeTest, WritesSucceedAtTheSpeedOfTheLink) {
+  constexpr int kWriterCount = 12;
+  config_.node_count = GetParam() ? 9 : 11;
+  config_.rack_count = GetParam() ? 3 : 0;
+  config_.controller.out_timeout = 1h;
+  start_cluster();
+  for (NodeId node = 9; node < cluster_->get_node_count(); ++node) kill_node(node);
+  run_for(3s);
+  for (NodeId node = 0; node < (GetParam() ? 1 : 2); ++node)
+    cluster_->get_node_process(node).set_link_capacity({.bits_per_second = 8e6, .queue_length = 100});
+  std::vector<Status> outcomes;
+  TaskScope tasks;
+  for (int index = 0; index < kWriterCount; ++index) tasks.spawn(write_objects(index, outcomes));
+  ASSERT_TRUE(wait_until([&] { return std::ssize(outcomes) == 3 * kWriterCount; }, 2min));
+  for (const Status& status : outcomes) expect_ok(status);
+}
+
 TEST_F(LinkCapacityTest, NodeWithACongestedLinkDelaysNoSmallRead) {
   start_with_small_objects();
   cluster_->get_node_process(0).set_link_capacity({.bits_per_second = 2e6, .queue_length = 200});
