@@ -63,6 +63,18 @@ TEST(RepairPacer, IdleGapsAndUnreportedLoadsLeaveTheShareAtTheFloor) {
   }
 }
 
+TEST(RepairPacerTest, ASlowStartIsNotReportedAsLate) {
+  RepairPacer pacer(20s);
+  std::uint64_t repaired_bytes = 0;
+  for (Duration time{}; repaired_bytes < 1000; time += 1s) {
+    pacer.record_progress(
+        {.backlog_bytes = 1000 - repaired_bytes, .repaired_bytes = repaired_bytes, .unreserved_fraction = kRepairFloor},
+        TimePoint(time));
+    EXPECT_FALSE(pacer.is_late()) << to_seconds(time);
+    repaired_bytes += time < 2s ? 30 : 70;
+  }
+}
+
 TEST(RepairPacerTest, SettingsChangeARunningRepair) {
   RepairPacer pacer(0s);
   TimePoint now;
