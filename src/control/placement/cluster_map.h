@@ -97,9 +97,9 @@ struct NodeInfo {
   // The nodes of its cell can form groups that survive the loss of any zone, so writes and placement count `zone`.
   bool is_zone_protected = false;
 
-  // The first disk's store id of the last storage that went out or was replaced, and the write count that it had
-  // reported. A copy with a lower count is a snapshot. Both are 0 if unknown.
-  std::uint64_t lost_store_id = 0;
+  // The last process whose storage went out or was replaced, and the write count that it had reported. A copy of that
+  // process's storage with a lower count is a snapshot. Both are 0 if unknown.
+  std::uint64_t lost_process_id = 0;
   std::uint64_t lost_write_count = 0;
 
   [[nodiscard]] DiskWeight get_disk_weight(std::size_t index) const {

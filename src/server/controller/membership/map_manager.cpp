@@ -316,7 +316,8 @@ std::optional<MapDelta> MapManager::plan_epoch() {
       for (std::size_t index = 0; index < get_map().nodes[id].disks.size(); ++index)
         rolled_back_disks.insert({id, static_cast<std::uint8_t>(index)});
     }
-    update_lost_store(editor_, reports_, heartbeat);
+    if (id < get_map().nodes.size() && !is_same_store(get_map().nodes[id], heartbeat))
+      record_lost_store(editor_, reports_, id);
     register_process(editor_, heartbeat);
     flap_damper_.reset_node(id);
     record_heartbeat(std::move(heartbeat));

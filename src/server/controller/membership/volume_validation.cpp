@@ -73,25 +73,12 @@ bool is_rolled_back_store(const ClusterMap& map, const ReportTable& reports, con
 void record_lost_store(MapEditor& editor, const ReportTable& reports, NodeId id) {
   const NodeInfo& node = editor.get_map().nodes[id];
   const std::uint64_t write_count = reports.get_write_count(id);
-  if (!editor.get_map().is_upgrade_finalized() || node.disks.empty() || write_count == 0) return;
-  const std::uint64_t store_id = node.disks.front().store_id;
-  if (node.lost_store_id == store_id && node.lost_write_count >= write_count) return;
+  if (!editor.get_map().is_upgrade_finalized() || write_count == 0 ||
+      (node.lost_process_id == node.process_id && node.lost_write_count >= write_count))
+    return;
   NodeInfo& edited_node = editor.edit_node(id);
-  edited_node.lost_store_id = store_id;
+  edited_node.lost_process_id = edited_node.process_id;
   edited_node.lost_write_count = write_count;
-}
-
-// Storage that returns may be an older copy, whose count then starts lower.
-void update_lost_store(MapEditor& editor, const ReportTable& reports, const control::Heartbeat& heartbeat) {
-  const NodeId id = heartbeat.identity.id;
-  if (id >= editor.get_map().nodes.size()) return;
-  const NodeInfo& node = editor.get_map().nodes[id];
-  if (!is_same_store(node, heartbeat)) {
-    record_lost_store(editor, reports, id);
-  } else if (has_store_id(node, node.lost_store_id)) {
-    NodeInfo& edited_node = editor.edit_node(id);
-    edited_node.lost_store_id = edited_node.lost_write_count = 0;
-  }
 }
 
 Status check_store(const ClusterMap& map, const ReportTable& reports, const control::Heartbeat& heartbeat,

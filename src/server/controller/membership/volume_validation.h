@@ -19,9 +19,6 @@ bool is_rolled_back_store(const ClusterMap& map, const ReportTable& reports, con
 // Sets `NodeInfo::lost_write_count` for the node's current storage, which goes out or is about to be replaced.
 void record_lost_store(MapEditor& editor, const ReportTable& reports, NodeId id);
 
-// Call before the heartbeat's process is registered.
-void update_lost_store(MapEditor& editor, const ReportTable& reports, const control::Heartbeat& heartbeat);
-
 // Decides whether the heartbeat's storage may serve as its node, whose id must be in `map`. `swapped_nodes` will have
 // other or rolled-back storage in the next epoch.
 // - kPermissionDenied: the storage was replaced or removed, or it is empty or at a new address without a declaration.

@@ -88,12 +88,11 @@ bool is_superseded(const Group& group, std::size_t slot, const Group& stored_gro
                                       : last->source_join_epoch != stored_group.join_epochs[slot];
 }
 
-// Whether the controllers have heard of writes that `volume` lacks.
-bool is_snapshot(const ClusterMap& map, const NodeMetadata& metadata, Storage& volume) {
-  if (metadata.node_id >= map.nodes.size()) return false;
-  const NodeInfo& node = map.nodes[metadata.node_id];
-  return std::ranges::count(metadata.store_ids, node.lost_store_id) > 0 &&
-         load_write_count(volume) < node.lost_write_count;
+// Whether the last process of `volume`, which has `stored_map`, has reported writes that the volume lacks.
+bool is_snapshot(const ClusterMap& map, const ClusterMap& stored_map, NodeId node, Storage& volume) {
+  return node < std::min(map.nodes.size(), stored_map.nodes.size()) &&
+         stored_map.nodes[node].process_id == map.nodes[node].lost_process_id &&
+         load_write_count(volume) < map.nodes[node].lost_write_count;
 }
 
 class VolumeImporter {
@@ -109,7 +108,7 @@ class VolumeImporter {
 
   Task<ImportResult> run_import(const NodeMetadata& metadata) {
     node_id_ = metadata.node_id;
-    is_snapshot_ = is_snapshot(get_map(), metadata, volume_);
+    is_snapshot_ = is_snapshot(get_map(), stored_.map, node_id_, volume_);
     result_.is_foreign = !shares_history();
     if (!result_.is_foreign) {
       first_confirmed_epoch_ = find_first_confirmed_epoch(records_, stored_.map.tombstone_epoch);
