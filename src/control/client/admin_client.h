@@ -45,6 +45,7 @@ struct RecoveryResult {
   std::uint64_t incarnation_id = 0;
   std::vector<NodeId> refused_nodes;      // Their volumes are of another history.
   std::vector<std::string> kept_tenants;  // The volumes have them, although a later state has removed them.
+  bool has_restored_groups = false;       // Their lifecycle rules, ACLs and CORS rules are disabled.
 };
 
 // Administers a cluster through its leading controller. Every call finds the leader and retries across failovers for
@@ -84,8 +85,9 @@ class AdminClient {
   Task<Status> change_disk(DiskId disk, DiskAction action);
 
   // Delays the repair of `node` until it has been down for `max_downtime`, each time. No value ends the maintenance.
-  // Fails with kFailedPrecondition if `check_stop` would find an obstacle.
-  Task<Status> set_maintenance(NodeId node, std::optional<Duration> max_downtime);
+  // Fails with kFailedPrecondition if `check_stop` would find an obstacle. With an `owner_id`, this changes no other
+  // owner's maintenance.
+  Task<Status> set_maintenance(NodeId node, std::optional<Duration> max_downtime, std::uint64_t owner_id = 0);
 
   Task<Result<StopVerdict>> check_stop(std::vector<NodeId> nodes);
   Task<Status> report_rollout(RolloutProgress progress);

@@ -88,7 +88,9 @@ class ControlState final : public LogSink {
   bool apply_entry(std::string_view entry) override;
   bool apply_snapshot(std::string_view snapshot) override;
   void reset_state() override;
-  [[nodiscard]] Bytes encode_snapshot() const;
+
+  // `served_epoch` raises the snapshot's `Lineage::served_version`, which the log has only as of its last epoch.
+  [[nodiscard]] Bytes encode_snapshot(Epoch served_epoch = 0) const;
 
   // kDataLoss once a process has shown a version that this state lacks, until a recovery.
   [[nodiscard]] Status check_no_rollback() const;
@@ -108,6 +110,11 @@ class ControlState final : public LogSink {
   // Indexed by `Tier`.
   [[nodiscard]] const std::array<double, 3>& get_tier_reservations() const { return tier_reservations_; }
   [[nodiscard]] double get_total_reservation() const;
+
+  // The first epoch of this incarnation, until the lineage is trimmed. Requires a state with a map.
+  [[nodiscard]] Epoch get_first_retained_epoch() const {
+    return static_cast<Epoch>(history_.map_lineage.terms.front().first_version);
+  }
 
   // True if one of the recent changes came from this request.
   [[nodiscard]] bool has_applied(std::uint64_t request_id) const;

@@ -35,6 +35,10 @@ class MonitoredStorage final : public Storage {
   void evict_range(const Bytes& begin, const Bytes& end, PrefetchCallback on_evicted) override {
     storage_.evict_range(begin, end, std::move(on_evicted));
   }
+  void run_nonblocking(absl::FunctionRef<void()> function) override { storage_.run_nonblocking(function); }
+  void read_range(const ScanRange& range, RangeCallback on_read) override {
+    storage_.read_range(range, std::move(on_read));
+  }
   std::uint64_t get_free_bytes() override { return storage_.get_free_bytes(); }
   Volume& get_volume(std::uint8_t disk_index) override { return storage_.get_volume(disk_index); }
   void reopen_volume(std::uint8_t disk_index, std::optional<std::string> path) override {

@@ -485,6 +485,7 @@ class WitnessTest : public OtherMachineTest {
     restart_with_copies();
     run_for(5s);
     expect_ok(mistakes.recover_state().status());
+    admitted_copy_count_ = 0;  // The new leader has heard only two current members.
   }
 
   void expect_no_loss() {
@@ -504,6 +505,7 @@ class WitnessTest : public OtherMachineTest {
 };
 
 TEST_F(WitnessTest, FifthCopyWaitsAfterWritesWithoutALeader) {
+  admitted_copy_count_ = 0;  // The new leader has heard only two current members.
   pause_controllers();
   copy_volumes();
   write_all_keys();
@@ -637,7 +639,7 @@ TEST_F(WitnessTest, FifthCopyWaitsIfTheWitnessesAreFull) {
   restart_controllers();
   restart_with_copies();
   run_for(30s);
-  EXPECT_EQ(count_serving_nodes(kCopyCount), 4);
+  EXPECT_EQ(count_serving_nodes(kCopyCount), 0);
   EXPECT_EQ(try_reads(), 0);
 }
 
@@ -725,6 +727,7 @@ class RareSweepWitnessTest : public WitnessTest {
 };
 
 TEST_F(RareSweepWitnessTest, FifthCopyWaitsIfTheWitnessesHaveMissedTheWrites) {
+  admitted_copy_count_ = 0;  // The new leader has heard only two current members.
   pause_controllers();
   copy_volumes();
   restrict_gateway_to({0, 1, 2, 3, 4, 5, 6});
