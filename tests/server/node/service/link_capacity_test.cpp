@@ -107,8 +107,9 @@ class NeededLateNodeTest : public LinkCapacityTest, public testing::WithParamInt
   Task<> write_objects(int writer_index, std::vector<Status>& outcomes) {
     for (int index = 0; index < 3; ++index) {
       const TimePoint deadline = cluster_->get_simulator().now() + 30s;
-      const auto writer = co_await get_objects().create_object(
-          {.tenant = tenant_, .deadline = deadline}, std::to_string((writer_index * 3) + index), kFullStripeLayout);
+      const auto writer =
+          co_await get_objects().create_object({.tenant = tenant_, .deadline = deadline, .must_wait = true},
+                                               std::to_string((writer_index * 3) + index), kFullStripeLayout);
       Status status = writer.status();
       if (status.ok()) status = co_await (*writer)->write_stripe(0, Bytes(kStripeSize, 'x'), deadline);
       if (status.ok()) status = co_await (*writer)->commit({}, deadline);
