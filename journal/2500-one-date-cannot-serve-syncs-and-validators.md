@@ -27,20 +27,24 @@ and needs the start of every unfinished PUT, of which only its gateway knows. A 
 
 ## The rule
 `Last-Modified` is the start of the write, but after the second in which its predecessor was committed. Any version that the predecessor replaced unseen had a date up to that second, so no list is needed.
-That is the first option of 2451, whose only fault was its effect on syncs. A listing shows the start instead if the write was overtaken and the two are over a second apart.
+That is the first option of 2451, whose only fault was its effect on syncs. A listing always shows the start.
 
 A delete can replace an unseen version too, which was found by reading. Its tombstone now has the second of the deletion.
 
+## A regression of the first version (fixdata-1 to fixdata-3)
+To keep the two dates equal in sequential use, the first version stored the start only for an overtaken write whose date was over a second later. The independent check of the fix showed that this second matters.
+A PUT that began just after a slow predecessor was listed at the next second, and `aws s3 sync` missed a change in between, 10 of 10 times. The exception is gone, and with it the estimate of the predecessor's commit.
+Before the finalization, the later date was used without the field. The rule of 0.7.0 now stays until then.
+
 ## Cost
-- For an overtaken write, a listing and HEAD show different dates. A condition with the listing's date counts the object as modified, which is the safe answer.
+- A listing and HEAD can show different seconds if the key was written or deleted during the write, or in the second before it. A condition with the listing's date counts the object as modified, which is the safe answer.
 - Such a record grows by 45 bytes, and the tombstone of an object by 39, or by about 90 if the key had no object.
-- A slow write that starts in the second of a delete is now dated up to 1 s after its start, as it already was after a PUT.
-- The listing's date starts at the finalization, because a gateway of 0.7.0 would send the field to clients.
+- The rule starts at the finalization, because a gateway of 0.7.0 would send the field to clients.
 
 Two writes that start in one second and commit at the same time still share a date, like two PUTs of one second.
 
 ## Tests
 `ReadConditionTest.AFileThatChanges*AfterOverlappingWrites`, `.TheDateOfAVersionThatAnEarlierPut*` and `test_a_sync_uploads_*` were expected failures. The first now reads the listing, as the client does.
-`.TheDateOfAVersionThatADelete*` is new. `.AListingShows*` and `.ACopyDoesNotInherit*` guard the limits of the rule.
+`.TheDateOfAVersionThatADelete*` is new. `.AListingShows*` and `.ADeleteOfAMissingKey*` fail with the first version.
 
 `ClientExpectationTest.AMultipartObjectHasTheDateOfItsUpload*` required the late date in the listing, which is the bug. Its successor requires the upload's date there, and the late one in `Last-Modified`.

@@ -10,7 +10,7 @@
 namespace tierq::s3 {
 namespace {
 
-// How far a date may be advanced beyond the commit, and beyond the start without a listing showing the start.
+// How far a date may be advanced beyond the commit.
 constexpr Duration kMaxAdvance = 1s;
 
 std::chrono::sys_seconds get_second(Duration time) { return std::chrono::floor<std::chrono::seconds>(WallTime(time)); }
@@ -28,13 +28,6 @@ ObjectMetadata decode_dates(const Record& record) {
 // A time without a fraction was advanced by `set_object_date`, and may be from a commit in the second before.
 bool is_advanced(const ObjectMetadata& metadata) {
   return metadata.modification_time == get_modification_second(metadata).time_since_epoch();
-}
-
-// A lower bound.
-Duration get_commit_time(const ObjectMetadata& metadata) {
-  if (get_latest_second(metadata) > get_modification_second(metadata))
-    return get_latest_second(metadata).time_since_epoch();
-  return is_advanced(metadata) ? metadata.modification_time - kMaxAdvance : metadata.modification_time;
 }
 
 // A write or delete can also replace a version that it has not seen: that of a concurrent write, or one whose tombstone
@@ -64,10 +57,12 @@ Duration get_listed_time(const ObjectMetadata& metadata) {
 void set_object_date(ObjectMetadata& metadata, WriteTimes times, const Record& replaced, bool is_upgrade_finalized) {
   const auto [start_time, now] = times;
   const ObjectMetadata previous = decode_dates(replaced);
-  const Duration first_unused_second = get_latest_second(previous).time_since_epoch() + 1s;
-  metadata.modification_time = std::max(start_time, std::min(first_unused_second, now));
-
   const auto previous_second = get_modification_second(previous);
+  // A gateway of 0.7.0 would send the field of the start to its clients. Without it, a later date would mislead syncs.
+  const auto last_used_second = is_upgrade_finalized ? get_latest_second(previous) : previous_second;
+  const Duration earliest_time = std::min<Duration>(last_used_second.time_since_epoch() + 1s, now);
+  metadata.modification_time = get_second(earliest_time) > get_second(start_time) ? earliest_time : start_time;
+
   const bool needs_own_date = metadata.part_count > 0 || is_advanced(previous);
   if (needs_own_date && previous_second >= get_second(now) && previous_second <= get_second(now + kMaxAdvance))
     metadata.modification_time = get_second(now + kMaxAdvance).time_since_epoch();
@@ -77,9 +72,7 @@ void set_object_date(ObjectMetadata& metadata, WriteTimes times, const Record& r
     return field.name == kReplacedDateField || field.name == kStartTimeField;
   });
   add_replaced_date(metadata, previous, now);
-  // A gateway of 0.7.0 would send the field to its clients.
-  const bool is_overtaken = get_commit_time(previous) > start_time;
-  if (is_upgrade_finalized && is_overtaken && metadata.modification_time > start_time + kMaxAdvance)
+  if (is_upgrade_finalized && metadata.modification_time > start_time)
     metadata.fields.push_back({std::string(kStartTimeField), std::to_string(start_time.count())});
 }
 

@@ -280,25 +280,43 @@ TEST_F(ReadConditionTest, TheDateOfAVersionThatADeleteReplacedUnseenIsNotReused)
   EXPECT_EQ(get_outcome({"GET", "/bucket/key", "", {{"if-modified-since", start_date}}}), "200");
 }
 
-TEST_F(ReadConditionTest, AListingShowsTheLastModifiedOfEveryWriteThatNoneOvertakes) {
+TEST_F(ReadConditionTest, AListingShowsTheStartOfEveryWrite) {
+  WallTime previous_end_time;
   for (int index = 0; index < 300; ++index) {
     const Duration duration = 100ms * (runtime.get_random().draw_below(2) * runtime.get_random().draw_below(30));
-    switch (runtime.get_random().draw_below(3)) {
-      case 0:
-        run_call({"DELETE", "/bucket/key"});
-        continue;
-      case 1:
-        simulator.run_task(send_slow_put(*this, "data", duration));
-        break;
-      default:
-        const std::string upload = simulator.run_task(create_upload("/bucket/key"));
-        const std::string etag = run_call({"PUT", get_part_target(upload, 1), "data"}).fields["etag"];
-        simulator.run_for(duration);
-        run_call({"POST", upload, make_completion_body({{1, etag}})});
+    simulator.run_for(3s * runtime.get_random().draw_below(2));
+    const WallTime start_time = runtime.get_wall_time();
+    const bool follows_pause = start_time > previous_end_time + 2s;
+    const std::uint64_t kind = runtime.get_random().draw_below(3);
+    if (kind == 0) {
+      run_call({"DELETE", "/bucket/key"});
+    } else if (kind == 1) {
+      simulator.run_task(send_slow_put(*this, "data", duration));
+    } else {
+      const std::string upload = simulator.run_task(create_upload("/bucket/key"));
+      const std::string etag = run_call({"PUT", get_part_target(upload, 1), "data"}).fields["etag"];
+      simulator.run_for(duration);
+      run_call({"POST", upload, make_completion_body({{1, etag}})});
     }
-    ASSERT_EQ(http::format_date(get_listed_date(*this, "/bucket")),
-              run_call({"HEAD", "/bucket/key"}).fields["last-modified"]);
+    previous_end_time = runtime.get_wall_time();
+    if (kind == 0) continue;
+    const WallTime listed_date = get_listed_date(*this, "/bucket");
+    ASSERT_LT(std::chrono::abs(listed_date - start_time), 20ms);
+    if (follows_pause)
+      ASSERT_EQ(http::format_date(listed_date), run_call({"HEAD", "/bucket/key"}).fields["last-modified"]);
   }
+}
+
+TEST_F(ReadConditionTest, ADeleteOfAMissingKeyDelaysNoDateBeforeTheFinalization) {
+  store.is_finalized = false;
+  TaskScope calls;
+  calls.spawn(send_slow_put(*this, "old", 10s));
+  simulator.run_for(2s);
+  const WallTime change_time = runtime.get_wall_time();
+  simulator.run_for(3s);
+  run_call({"DELETE", "/bucket/key"});
+  simulator.run_for(10s);
+  EXPECT_LT(get_listed_date(*this, "/bucket"), change_time);
 }
 
 TEST_F(ReadConditionTest, ACopyDoesNotInheritTheListedDateOfAnOvertakenWrite) {
