@@ -23,9 +23,9 @@ inline constexpr std::array<std::string_view, 6> kSheddingOrder = {"scrub",  "re
 inline constexpr std::string_view kDiskTime = "disk_time";  // The reservations exceed `kMaxReservedFraction` of it.
 inline constexpr std::string_view kCpuTime = "cpu_time";    // Of gateways or of nodes.
 inline constexpr std::string_view kNetwork = "network";     // Between gateways and nodes.
-inline constexpr std::string_view kFilledDisks = "filled_disks";  // The time of the disks that hold the data.
-inline constexpr std::string_view kBusiestDisks =
-    "busiest_disks";  // The time of those with most slots for their speed.
+inline constexpr std::string_view kFilledDisks = "filled_disks";       // The time of the disks that hold the data.
+inline constexpr std::string_view kReconstruction = "reconstruction";  // The disk time that decoded ranges leave.
+inline constexpr std::string_view kBusiestDisks = "busiest_disks";     // Those with the most slots for their speed.
 
 struct SlowDisk {
   DiskId disk;

@@ -3,7 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include "control/placement/salvage.h"
-#include "net/rpc/call.h"
+#include "server/node/catch_up/page_calls.h"
 #include "server/node/index_prefetch.h"
 #include "server/node/service/record_space.h"
 #include "storage/protocol/node_health.h"
@@ -216,6 +216,7 @@ Task<Status> GroupMerger::catch_up(Membership& membership, MergeScope scope) {
   node_.memberships.mark_synced(membership);
   voted_epochs_.record_vote(membership.membership_interval.group);
   disputed_groups_.erase(membership.membership_interval.group);
+  lease_wait_starts_.erase(membership.membership_interval.group);
   node_.memberships.raise_swept_epoch(membership, *settled_epoch);
   co_return absl::OkStatus();
 }
@@ -335,20 +336,25 @@ Task<Status> GroupMerger::copy_page(Membership& membership) {
 }
 
 // Asks one more member whenever one refuses or is slow, because a member that has just died must not delay the vote.
+// Members behind a slow link are asked last.
 Task<std::optional<MergeReply>> GroupMerger::fetch_copy(const Membership& membership) {
-  const ScanRecords request{membership.membership_interval.group, membership.group_epoch,
-                            membership.copy_cursor.value_or(""), get_page_size(membership)};
-  const auto disks = node_.maps.get_map().groups[request.group].disks;
-  const std::size_t first_slot = node_.runtime.get_random().draw_below(kGroupSize);
-  rpc::CallSet<ScanRecords> calls(node_.maps.get_client());
-  for (std::size_t offset = 0; offset < kGroupSize || calls.get_pending_count() > 0; ++offset) {
+  ScanRecords request{membership.membership_interval.group, membership.group_epoch,
+                      membership.copy_cursor.value_or("")};
+  auto disks = node_.maps.get_map().groups[request.group].disks;
+  node_.runtime.get_random().shuffle(disks);
+  const auto slow_disks = std::ranges::partition(
+      disks, [&](DiskId disk) { return node_.maps.get_node_peer(disk.node).get_transfer_time() < kSuspectTimeout; });
+  // The first page measures the links.
+  request.page_size = request.begin.empty() || !slow_disks.empty() ? kStepSize : get_page_size(membership);
+  PageCalls<ScanRecords> calls(node_.maps, request.group);
+  for (std::size_t offset = 0; offset < kGroupSize || calls.has_pending_calls(); ++offset) {
     if (offset < kGroupSize) {
-      const NodeId node = disks[(first_slot + offset) % kGroupSize].node;
+      const NodeId node = disks[offset].node;
       if (node == node_.config.id || !node_.maps.get_node_peer(node).check_responsive(kPageTimeout / 4)) continue;
-      calls.start_call(node, node_.maps.get_node_peer(node), request);
+      calls.start_call(node, node, request);
     }
-    auto outcome = co_await calls.wait_for_outcome(
-        node_.runtime.now() + (offset < kGroupSize ? kSuspectTimeout : calls.extend_timeout(kPageTimeout)));
+    auto outcome =
+        co_await calls.wait_for_outcome(offset < kGroupSize ? kSuspectTimeout : calls.extend_timeout(kPageTimeout));
     if (!outcome && offset >= kGroupSize) break;
     if (!outcome) continue;
     if (absl::IsFailedPrecondition(outcome->result.status()))
@@ -380,14 +386,13 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
   };
   std::vector<NodeId> joining_nodes;
   if (own_state == MemberState::kJoining) joining_nodes.push_back(node_.config.id);
-  rpc::CallSet<Request> calls(node_.maps.get_client());
+  PageCalls<Request> calls(node_.maps, request.group);
   for (const DiskId disk : map.groups[request.group].disks) {
     if (disk.node == node_.config.id) continue;
     if (map.is_disk_up(disk)) up_nodes.push_back(disk.node);
-    rpc::Peer& peer = node_.maps.get_node_peer(disk.node);
-    if (peer.check_responsive(kPageTimeout / 4)) calls.start_call(disk.node, peer, request);
+    if (node_.maps.get_node_peer(disk.node).check_responsive(kPageTimeout / 4))
+      calls.start_call(disk.node, disk.node, request);
   }
-  const TimePoint deadline = node_.runtime.now() + calls.extend_timeout(kPageTimeout);
   // A member that cannot vote stops at a sufficient set of sources. Any other waits for every member's records.
   const auto may_stop = [&] {
     return own_state != MemberState::kSynced && sources.is_sufficient() && !sources.may_have_earlier_quorum() &&
@@ -407,7 +412,7 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
   };
   // A source that is catching up itself counts as the last to answer, since a scan would have to find what it lacks.
   std::vector<std::pair<NodeId, MergeReply>> deferred_replies;
-  while (auto outcome = co_await calls.wait_for_outcome(deadline)) {
+  while (auto outcome = co_await calls.wait_for_outcome(calls.extend_timeout(kPageTimeout))) {
     const auto node = static_cast<NodeId>(outcome->tag);
     if (absl::IsFailedPrecondition(outcome->result.status())) node_.maps.synchronize_with(node);
     if (!outcome->result.ok()) continue;
@@ -430,13 +435,14 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
   const Group& group = map.groups[request.group];
   const auto replacement_count = std::ranges::count_if(
       joining_nodes, [&](NodeId node) { return group.has_backfill(group.find_slot(node).value_or(kGroupSize)); });
-  if (!has_enough_sources() && !can_salvage(group, membership, sources, result.start_time, replacement_count)) {
-    if (!sources.has_read_quorum()) membership.quorum_time = kNever;
+  const bool is_short =
+      !has_enough_sources() && !can_salvage(group, membership, sources, result.start_time, replacement_count);
+  if (is_short && !sources.has_read_quorum()) membership.quorum_time = kNever;
+  if (is_short && !accepts_short_merge(membership, result, up_nodes.size()))
     co_return absl::UnavailableError("too few members answered");
-  }
   if (own_state != MemberState::kSynced && sources.may_have_earlier_quorum())
     co_return absl::UnavailableError("earlier processes of the members may still serve reads");
-  result.is_partial = sources.get_source_count() + joining_nodes.size() + lost_nodes.size() < kGroupSize;
+  result.is_partial = is_short || sources.get_source_count() + joining_nodes.size() + lost_nodes.size() < kGroupSize;
   if (sources.get_source_count() + (own_state == MemberState::kJoining ? 1 : 0) < kCommitQuorum)
     short_groups_.insert(request.group);
   if (own_state != MemberState::kJoining)
@@ -448,11 +454,28 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
 
 template Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membership, FetchRecords request);
 
+// In a finalized cluster, a read returns only records that a commit quorum has had. See spec/catch_up.pml, and
+// spec/read_quorum.pml for the leases.
+bool GroupMerger::accepts_short_merge(const Membership& membership, const Answers& answers,
+                                      std::size_t silent_up_count) {
+  const SourceCount& sources = answers.sources;
+  if (!node_.maps.get_map().is_upgrade_finalized() || membership.is_synced() || !sources.has_synced_holder())
+    return false;
+  if (sources.get_source_count() >= kCommitQuorum - 1) return true;
+  // Two silent members end the wait by going out.
+  if (sources.get_silent_count() <= kMaxFaultCount) return false;
+  // The five other members of an earlier group epoch can serve reads until the lease of one has ended.
+  if (sources.get_count(MemberState::kSynced) < kReadQuorum - 1 || silent_up_count > 0) return false;
+  auto& [group_epoch, start_time] = lease_wait_starts_[membership.membership_interval.group];
+  if (std::exchange(group_epoch, membership.group_epoch) != membership.group_epoch) start_time = node_.runtime.now();
+  return answers.start_time - start_time >= kLeaseWaitTime;
+}
+
 template <typename Request>
 Task<> GroupMerger::ask_migration_sources(Request request, std::vector<NodeId>& joining_nodes, Answers& answers) {
   const ClusterMap& map = node_.maps.get_map();
   const Group& group = map.groups[request.group];
-  rpc::CallSet<Request> calls(node_.maps.get_client());
+  PageCalls<Request> calls(node_.maps, request.group);
   request.accepts_joining = true;
   // By slot: the reply of the migration source, and then that of the joining member.
   std::array<std::optional<MergeReply>, 2 * kGroupSize> replies;
@@ -460,12 +483,10 @@ Task<> GroupMerger::ask_migration_sources(Request request, std::vector<NodeId>& 
   for (const Backfill& backfill : group.backfills) {
     const NodeId member = members[backfill.slot].node;
     if (!can_represent_slot(map, group, backfill) || std::ranges::count(joining_nodes, member) == 0) continue;
-    calls.start_call(backfill.slot, node_.maps.get_node_peer(backfill.source.node), request);
-    if (member != node_.config.id)
-      calls.start_call(kGroupSize + backfill.slot, node_.maps.get_node_peer(member), request);
+    calls.start_call(backfill.slot, backfill.source.node, request);
+    if (member != node_.config.id) calls.start_call(kGroupSize + backfill.slot, member, request);
   }
-  const TimePoint deadline = node_.runtime.now() + calls.extend_timeout(kPageTimeout);
-  while (auto outcome = co_await calls.wait_for_outcome(deadline)) {
+  while (auto outcome = co_await calls.wait_for_outcome(calls.extend_timeout(kPageTimeout))) {
     if (outcome->result.ok()) replies[outcome->tag] = std::move(*outcome->result);
   }
   for (std::size_t slot = 0; slot < kGroupSize; ++slot) {

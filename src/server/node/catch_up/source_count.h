@@ -46,15 +46,20 @@ class SourceCount {
     return get_count(MemberState::kSynced) + get_count(MemberState::kRestarted);
   }
 
+  [[nodiscard]] std::size_t get_silent_count() const {
+    return kGroupSize - get_source_count() - get_count(MemberState::kJoining);
+  }
+
   // Whether the sources include a read quorum, whichever two of them were rolled back.
   [[nodiscard]] bool has_read_quorum() const {
     return get_source_count() - std::min(get_count(MemberState::kRestarted), kMaxFaultCount) >= kReadQuorum;
   }
 
   // Whether they also include a holder of every acknowledged record if all restarted ones were rolled back.
-  [[nodiscard]] bool is_sufficient() const {
-    return has_read_quorum() && get_count(MemberState::kSynced) > kGroupSize - kCommitQuorum;
-  }
+  [[nodiscard]] bool is_sufficient() const { return has_read_quorum() && has_synced_holder(); }
+
+  // Whether a source that has caught up holds each record that a commit quorum has had.
+  [[nodiscard]] bool has_synced_holder() const { return get_count(MemberState::kSynced) > kGroupSize - kCommitQuorum; }
 
   // Whether a holder of every acknowledged record is among the sources if only the marked ones were rolled back.
   // Otherwise a silent member may have the only current volume, and no timeout ends the wait for it.
@@ -65,7 +70,7 @@ class SourceCount {
   // Whether waiting can add no source, because the other members are joining or among the `lost_count` that gave no
   // answer and are lost. The sources still include a holder of every acknowledged record, since seven members had it.
   [[nodiscard]] bool is_exhaustive(std::size_t lost_count) const {
-    const std::size_t silent_count = kGroupSize - get_source_count() - get_count(MemberState::kJoining);
+    const std::size_t silent_count = get_silent_count();
     return get_source_count() >= kReadQuorum && silent_count <= std::min(lost_count, kMaxFaultCount) &&
            (silent_count == 0 || has_current_holder());
   }

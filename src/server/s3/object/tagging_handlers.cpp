@@ -1,6 +1,7 @@
 #include "server/s3/bucket/configuration.h"
 #include "server/s3/handlers.h"
 #include "server/s3/object/conflict_backoff.h"
+#include "server/s3/object/overwrite_detector.h"
 #include "server/s3/object/tags.h"
 
 namespace tierq::s3 {
@@ -9,13 +10,15 @@ namespace {
 // A record names the shards of its own version, so other metadata needs a new write of the key's content. That of a
 // multipart object is only its manifest. Fails with kAlreadyExists or kAborted if another write replaces the object.
 // Equal tags are written too, because only a new version ends an earlier change that is still pending.
-Task<Status> try_replace_tags(Operation& operation, const TagSet& tags) {
+Task<Status> try_replace_tags(Operation& operation, const TagSet& tags, OverwriteDetector& overwrites) {
   TenantStore& store = operation.store;
   const Bytes key = make_object_key(operation.get_name());
   auto opened = co_await store.open_object(key);
   if (!opened.ok()) co_return co_await operation.translate_lookup_error(opened.status(), operation.get_name());
   const std::shared_ptr<ObjectReader> reader = std::move(*opened);
-  Result<ObjectMetadata> metadata = decode_stored<ObjectMetadata>(reader->get_record().metadata);
+  const Record& record = reader->get_record();
+  if (overwrites.observe_record(record.get_rank())) co_return absl::OkStatus();
+  Result<ObjectMetadata> metadata = decode_stored<ObjectMetadata>(record.metadata);
   if (!metadata.ok()) co_return metadata.status();
   set_object_tags(metadata->fields, tags);
   // A completion in progress would take this write for a later completion, and drop its own manifest.
@@ -25,8 +28,11 @@ Task<Status> try_replace_tags(Operation& operation, const TagSet& tags) {
 
 Task<Status> replace_tags(Operation& operation, TagSet tags) {
   ConflictBackoff backoff(operation.store);
+  OverwriteDetector overwrites;
+  // The copy goes at the tenant's pace. An early 200 would hide a later error from most clients.
+  operation.exchange.start_interim_responses();
   while (true) {
-    Status status = co_await try_replace_tags(operation, tags);
+    Status status = co_await try_replace_tags(operation, tags, overwrites);
     if (!absl::IsAlreadyExists(status) && !absl::IsAborted(status)) co_return status;
     if (status = co_await backoff.wait_for_retry(); !status.ok()) co_return status;
   }
