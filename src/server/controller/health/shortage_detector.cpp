@@ -118,12 +118,14 @@ void ShortageDetector::take_sample(const UsageTable& usage, double capacity, dou
   const ClusterMap& map = state_.get_map();
   if (std::exchange(filled_epoch_, map.epoch) != map.epoch) filled_fraction_ = compute_filled_fraction(map);
   const bool lacks_filled_disks = qos::lacks_filled_disks(state_.get_tier_reservations(), capacity, filled_fraction_);
-  const bool lacks_disks =
-      lacks_filled_disks || qos::lacks_filled_disks(state_.get_tier_reservations(), capacity, deliverable_fraction);
   const std::size_t earlier_count = std::exchange(unfilled_tier_count_, 0);
   sample_reconstruction(capacity, now);
   const bool has_reconstruction = now < reconstruction_.cause_expiry;
-  if (!lacks_cpu && !lacks_disks && !has_reconstruction && now >= network_.cause_expiry) {
+  const bool has_other_cause = has_reconstruction || now < network_.cause_expiry;
+  const bool lacks_disks =
+      lacks_filled_disks ||
+      (!has_other_cause && qos::lacks_filled_disks(state_.get_tier_reservations(), capacity, deliverable_fraction));
+  if (!lacks_cpu && !lacks_disks && !has_other_cause) {
     surpluses_.clear();
     return;
   }
