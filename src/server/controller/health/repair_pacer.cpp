@@ -17,9 +17,6 @@ constexpr double kSlackFraction = 0.1;
 
 constexpr double kMaxStepFactor = 2;
 
-// A forecast rests on one interval's progress, and a raised share shows in that only after a delay.
-constexpr int kMinLateForecastCount = 3;
-
 // The floor is an average over the sources and targets, although many of them have no repair I/O waiting at times. The
 // share that makes up for those grows by the factor e for each `kUpdateInterval` of the floor that the disks lack of
 // the load returned here. So they lack at most ln(1 / floor) of those before the share is 1, and the load exceeds the
@@ -68,8 +65,7 @@ void RepairPacer::follow_deadline(const Progress& progress, TimePoint now) {
   const double remaining_seconds = to_seconds(settings_.deadline - (now - start_time_));
   const double planned_seconds = remaining_seconds - (kSlackFraction * to_seconds(settings_.deadline));
   const double max_share = std::clamp(progress.unreserved_fraction, kRepairFloor, settings_.ceiling);
-  late_forecast_count_ = share_ >= max_share && required_seconds > remaining_seconds ? late_forecast_count_ + 1 : 0;
-  is_late_ = remaining_seconds <= 0 || late_forecast_count_ >= kMinLateForecastCount;
+  is_late_ = remaining_seconds <= 0 || (share_ >= max_share && required_seconds > remaining_seconds);
 
   // The square root damps the correction, because a new share shows in the progress only after a delay.
   const double factor = planned_seconds > 0 ? std::sqrt(required_seconds / planned_seconds) : kMaxStepFactor;

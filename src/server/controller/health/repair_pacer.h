@@ -47,7 +47,6 @@ class RepairPacer {
   double share_ = kRepairFloor;
   double min_share_ = 0;               // What the operator has set.
   double floor_share_ = kRepairFloor;  // What the disks need in order to average the floor.
-  int late_forecast_count_ = 0;        // In a row.
   bool is_late_ = false;
 };
 
