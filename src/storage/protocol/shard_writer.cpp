@@ -73,21 +73,13 @@ class WriteRound {
     while (durable_.count() < required_count_ || get_spread({State::kDurable}).get_deficit() > 0) {
       auto outcome = calls_.take_outcome();
       if (!outcome) {
-        if (!start_replacements()) {
-          if (Status status = check_space(); !status.ok()) co_return status;
-          if (!co_await wait_for_retry(backoff)) co_return make_shortage_status();
+        const NextStep step = start_writes();
+        if (step == NextStep::kFinish) break;
+        if (step == NextStep::kRetryShortage || step == NextStep::kRetryRefusal) {
+          if (Status status = co_await prepare_retry(step, backoff); !status.ok()) co_return status;
           continue;
         }
-        start_spreading_writes();
-        if (!needs_outstanding_writes() && !start_spreading_release()) {
-          if (is_spread_refused()) {
-            if (!co_await wait_for_retry(backoff)) co_return last_error_;
-            continue;
-          }
-          if (!needs_delayed_node()) break;
-          context_.record_blocked();
-          if (calls_.get_pending_count() == 0) co_await sleep_until(runtime_, std::min(check_time, context_.deadline));
-        }
+        if (step == NextStep::kAwaitNode) co_await sleep_until(runtime_, std::min(check_time, context_.deadline));
         outcome = co_await calls_.wait_for_outcome(std::min(check_time, context_.deadline));
       }
       const TimePoint now = runtime_.now();
@@ -123,6 +115,27 @@ class WriteRound {
     // The disk is full or has failed, which says nothing about the node's other disks.
     [[nodiscard]] bool is_disk_error() const { return state == State::kFailed && !may_retry && !is_refused; }
   };
+
+  enum class NextStep : std::uint8_t { kAwaitWrites, kAwaitNode, kRetryShortage, kRetryRefusal, kFinish };
+
+  // Starts the writes that the stripe still needs.
+  NextStep start_writes() {
+    if (!start_replacements()) return NextStep::kRetryShortage;
+    start_spreading_writes();
+    if (needs_outstanding_writes() || start_spreading_release()) return NextStep::kAwaitWrites;
+    if (is_spread_refused()) return NextStep::kRetryRefusal;
+    if (!needs_delayed_node()) return NextStep::kFinish;
+    context_.record_blocked();
+    return calls_.get_pending_count() > 0 ? NextStep::kAwaitWrites : NextStep::kAwaitNode;
+  }
+
+  // Fails if the stripe has to.
+  Task<Status> prepare_retry(NextStep step, Backoff& backoff) {
+    const bool is_shortage = step == NextStep::kRetryShortage;
+    if (Status status = is_shortage ? check_space() : absl::OkStatus(); !status.ok()) co_return status;
+    if (co_await wait_for_retry(backoff)) co_return absl::OkStatus();
+    co_return is_shortage ? make_shortage_status() : last_error_;
+  }
 
   // Half of the shards became durable at `half_time`.
   [[nodiscard]] TimePoint get_overdue_time(TimePoint half_time, bool is_urgent) const {
