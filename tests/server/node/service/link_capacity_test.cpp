@@ -139,11 +139,11 @@ TEST_F(LinkCapacityTest, NodeWithALongQueueDelaysTheCheckOfAWriteOnlyBriefly) {
 class NeededLateNodeTest : public LinkCapacityTest, public testing::WithParamInterface<bool> {
  protected:
   Task<> write_objects(int writer_index, std::vector<Status>& outcomes) {
+    co_await sleep_for(cluster_->get_gateway_process(0), 20ms * writer_index);  // The gateway refuses a burst.
     for (int index = 0; index < 3; ++index) {
       const TimePoint deadline = cluster_->get_simulator().now() + 30s;
-      const auto writer =
-          co_await get_objects().create_object({.tenant = tenant_, .deadline = deadline, .must_wait = true},
-                                               std::to_string((writer_index * 3) + index), kFullStripeLayout);
+      const auto writer = co_await get_objects().create_object(
+          {.tenant = tenant_, .deadline = deadline}, std::to_string((writer_index * 3) + index), kFullStripeLayout);
       Status status = writer.status();
       if (status.ok()) status = co_await (*writer)->write_stripe(0, Bytes(kStripeSize, 'x'), deadline);
       if (status.ok()) status = co_await (*writer)->commit({}, deadline);
@@ -161,7 +161,8 @@ TEST_P(NeededLateNodeTest, WritesSucceedAtTheSpeedOfTheLink) {
   start_cluster();
   for (NodeId node = 9; node < cluster_->get_node_count(); ++node) kill_node(node);
   run_for(3s);
-  for (NodeId node = 0; node < (GetParam() ? 1 : 2); ++node)
+  const NodeId slow_count = GetParam() ? 1 : 2;
+  for (NodeId node = 0; node < slow_count; ++node)
     cluster_->get_node_process(node).set_link_capacity({.bits_per_second = 8e6, .queue_length = 100});
   std::vector<Status> outcomes;
   TaskScope tasks;

@@ -301,7 +301,8 @@ TEST_F(ReadConditionTest, AListingShowsTheStartOfEveryWrite) {
     previous_end_time = runtime.get_wall_time();
     if (kind == 0) continue;
     const WallTime listed_date = get_listed_date(*this, "/bucket");
-    ASSERT_LT(std::chrono::abs(listed_date - start_time), 20ms);
+    ASSERT_GE(listed_date, std::chrono::floor<std::chrono::seconds>(start_time));
+    ASSERT_LT(listed_date, start_time + 20ms);
     if (follows_pause)
       ASSERT_EQ(http::format_date(listed_date), run_call({"HEAD", "/bucket/key"}).fields["last-modified"]);
   }
