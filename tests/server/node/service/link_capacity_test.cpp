@@ -139,9 +139,8 @@ TEST_F(LinkCapacityTest, NodeWithALongQueueDelaysTheCheckOfAWriteOnlyBriefly) {
 class NeededLateNodeTest : public LinkCapacityTest, public testing::WithParamInterface<bool> {
  protected:
   Task<> write_objects(int writer_index, std::vector<Status>& outcomes) {
-    co_await sleep_for(cluster_->get_gateway_process(0), 20ms * writer_index);  // The gateway refuses a burst.
     for (int index = 0; index < 3; ++index) {
-      const TimePoint deadline = cluster_->get_simulator().now() + 30s;
+      const TimePoint deadline = cluster_->get_gateway_process(0).now() + 30s;
       const auto writer = co_await get_objects().create_object(
           {.tenant = tenant_, .deadline = deadline}, std::to_string((writer_index * 3) + index), kFullStripeLayout);
       Status status = writer.status();
