@@ -44,7 +44,7 @@ bool has_found_later_version(const CommitRound* round, const CommitRecord& reque
 bool awaits_late_member(MapClient& maps, const CommitRound& round) {
   for (std::size_t index = 0; index < kGroupSize; ++index) {
     const NodeId node = round.get_nodes()[index];
-    if (!round.get_votes()[index] && is_node_late(maps, node) && check_node_responsive(maps, node)) return true;
+    if (!round.get_votes()[index] && check_node_responsive(maps, node)) return true;
   }
   return false;
 }
