@@ -40,15 +40,6 @@ bool has_found_later_version(const CommitRound* round, const CommitRecord& reque
          round->get_later_version() > request.known_version.value_or(Version{});
 }
 
-// Such a member's vote waits in the queue of its link, and so would that of every further round of the same length.
-bool awaits_late_member(MapClient& maps, const CommitRound& round) {
-  for (std::size_t index = 0; index < kGroupSize; ++index) {
-    const NodeId node = round.get_nodes()[index];
-    if (!round.get_votes()[index] && check_node_responsive(maps, node)) return true;
-  }
-  return false;
-}
-
 bool needs_new_ballot(const ClusterMap& map, Epoch group_epoch, const CommitRecord& request, const Record& record,
                       const Fence* fence) {
   return fence != nullptr && !request.record.is_confirmed &&
@@ -171,7 +162,6 @@ Task<Status> RecordWriter::run_rounds(Commit& commit) {
     const TimePoint end_time = runtime_.now() + maps_.get_retry_budget().extend_timeout(timeout);
     status = co_await round->collect_votes(kCommitQuorum, std::min(deadline, end_time));
     if (!status.ok() && runtime_.now() >= end_time) {
-      if (awaits_late_member(maps_, *round)) min_timeout = std::max(min_timeout, 2 * timeout);
       timeout = maps_.get_retry_budget().get_next_timeout(timeout);
       // A second timeout suggests slow syncs rather than a lost frame, and each round waits for a sync of its own.
       timeout = std::max(timeout, std::exchange(min_timeout, 2 * kRoundTimeout));
