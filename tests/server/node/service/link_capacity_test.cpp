@@ -143,6 +143,7 @@ class NeededLateNodeTest : public LinkCapacityTest {
   // The last `down_count` nodes stop, and the first `slow_count` get a slow link. Returns the first error of 36 writes.
   Status write_beside_slow_nodes(NodeId down_count, NodeId slow_count) {
     constexpr int kWriterCount = 12;
+    config_.node.disk_count = 1;
     config_.controller.out_timeout = 1h;
     start_cluster();
     for (NodeId node = cluster_->get_node_count() - down_count; node < cluster_->get_node_count(); ++node)
