@@ -13,6 +13,9 @@ Both took any completed call for a sign of health. The recovery of a log gave up
 - A volume sums the time of its failed reads, and a recovery fails the disk after 30 s of them.
 - A disk that has hung is probed, and the node registers again only after two probes in a row have succeeded.
 
+A disk that hung at a start was never probed, and stayed failed until the next one. It is now probed too. The probe queues behind the volume's write jobs, since a recovery would wait for the hung one.
+A disk that hangs at two starts in a row stays failed, because a slow sector could otherwise restart its node without end.
+
 ## Options that were not built
 | Option | Why not |
 |---|---|
@@ -24,4 +27,4 @@ Both took any completed call for a sign of health. The recovery of a log gave up
 The healthy disks still wait for up to 30 s. A disk that has recovered rejoins about half a second later than before.
 
 ## Tests
-`DiskVolumeTest.NodeStartsWithoutAVolumeWhoseReadsFailSlowly` and `DeviceTest.AHangThatEndsWithErrorsRestartsNoNode`, and on real devices `test_a_node_starts_beside_slow_read_errors` and `test_a_node_serves_beside_io_timeouts`.
+`DiskVolumeTest.NodeStartsWithoutAVolumeWhoseReadsFailSlowly`, `DiskVolumeTest.VolumeThatH*` and `DeviceTest.AHangThatEndsWithErrorsRestartsNoNode`, and on real devices `test_a_node_starts_beside_slow_read_errors` and `test_a_node_serves_beside_io_timeouts`.

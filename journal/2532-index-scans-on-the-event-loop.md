@@ -32,8 +32,26 @@ The prefetch of single keys used to probe only the first six. It now probes all,
 ## Cost
 An audit and an inventory decode each page of records twice. Not measured.
 
+## A second round
+`test_the_status_names_a_hung_device_with_an_uncached_index` hangs the index's device under load. The status can name the device only while the event loop runs, so each failure's stack showed one more blocking read:
+the sweep's search for ended memberships, and then the digest of a merge's recent keys. With those two and the following it passed in five of five runs, and is now an ordinary test.
+
+- A shard's write and its erasure prefetch its entry. The search for older shards and that of a shared block use `read_range`.
+- Both ends of a merge prefetch its keys, a purge its records, and a start its change journal.
+- A start without valid counters, as after a missed split, counts in steps of 1,024 records before it serves. It sends heartbeats meanwhile, so a long count no longer takes it out.
+
+That count stores counters of the current format, from which the auditor would have concluded that no audit of the listing index is due. So the count requests that audit first.
+
+## Measured
+One run of `benchmarks/data_scale/procedures.py` with 3.9 million records, before the second round. Ten real nodes with about 10 million cached keys each shared four cores of a loaded machine.
+It ran a start, writes, listings, a backup, a node's restart, a disk's replacement, the drains of a disk and of a node, the addition of 12 nodes, and the replacement of a volume.
+No logged pass had over 11 ms of CPU time, and the one with the most CPU time in a step took at most 88 ms. Each step lasted 30 s, so the rebalancing did not end. Recovery, import and upgrade were not run.
+
+In review-1, with 4 million shards, the longest time between two replies is 0.06 s, as in its control.
+
 ## Left open
-The reads of single keys when a shard is stored or erased and when tombstones are purged, and the count of all records after a missed split.
+- The check of a shard after a commit or in a verifying lookup reads one key, and a start reads its small tables. `KnownIssueEventLoopWork.*` shows the lookup.
+- A running node that missed the preparation of a split counts all records in one event. It cannot simply restart: until it does, its services would work on a map whose groups they do not have.
 
 ## Tests
 `RocksStorageTest.AWorkerStepsOverManyErasedKeys`, `EventLoopWorkTest.*`, `ShardStoreTest.EmptySegmentIsFoundByAWorker*`, `SimStorageTest.AbortsIfOnePass*`, and on real processes `test_a_node_serves_while_a_disk_with_many_shards_is_replaced`.

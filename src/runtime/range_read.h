@@ -11,4 +11,10 @@ inline Task<Result<RangeEntries>> read_range(Runtime& runtime, Storage& storage,
       runtime, [&](const auto& callback) { storage.read_range(range, callback); });
 }
 
+// Awaits `Storage::prefetch`.
+inline Task<> prefetch_range(Runtime& runtime, Storage& storage, ScanRange range) {
+  co_await await_callback<bool>(runtime,
+                                [&](const auto& callback) { storage.prefetch(range, [callback] { callback(true); }); });
+}
+
 }  // namespace tierq

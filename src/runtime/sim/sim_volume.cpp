@@ -193,7 +193,7 @@ void SimVolume::drop_writes() {
 void SimVolume::start_write() {
   if (get_directory().is_hung) return;
   const SimDiskConfig& config = disk_.get_config();
-  write_timer_.start_at(runtime_.now() +
+  write_timer_.start_at(runtime_.now() + std::exchange(get_directory().next_write_delay, {}) +
                         random_.draw_duration(config.minimum_sync_latency, config.maximum_sync_latency));
 }
 
@@ -211,7 +211,9 @@ void SimVolume::finish_write() {
   on_done();
 }
 
-std::uint64_t SimVolume::get_progress_count() const { return get_failed_read_time() / 1s; }
+std::uint64_t SimVolume::get_progress_count() const {
+  return get_failed_read_time() / std::max<Duration>(get_directory().read_error_delay, 1ns);
+}
 
 Duration SimVolume::get_failed_read_time() const {
   const TimePoint now = runtime_.now();

@@ -18,6 +18,7 @@ struct SimDirectory {
   std::map<std::string, SimFile> files;
   std::map<std::string, SimFile> cached_files;  // A read that may use the page cache prefers the ranges of these.
   Duration next_read_delay{};                   // Added to the next read job, as by a slow sector.
+  Duration next_write_delay{};                  // The same for the next write job.
   Status read_error;  // Unless OK, the result of every read of a file whose name has the suffix.
   std::string read_error_suffix;
   Duration read_error_delay{};                  // What each such read adds to its job, if that is a write job.

@@ -1,6 +1,7 @@
 #include "server/node/index_prefetch.h"
 
 #include "runtime/concurrent_loop.h"
+#include "runtime/range_read.h"
 
 namespace tierq {
 namespace {
@@ -32,9 +33,14 @@ Task<> prefetch_index_keys(NodeState node, std::vector<Bytes> storage_keys) {
   (co_await run_concurrently(node.runtime, storage_keys.size(), kMaxPrefetchCount, read_key)).IgnoreError();
 }
 
-Task<> prefetch_index_range(NodeState node, ScanRange range) {
-  co_await await_callback<bool>(
-      node.runtime, [&](const auto& callback) { node.storage.prefetch(range, [callback] { callback(true); }); });
+std::vector<Bytes> list_record_keys(const NodeState& node, MembershipInterval membership_interval,
+                                    std::span<const Bytes> keys) {
+  std::vector<Bytes> storage_keys;
+  for (const Bytes& key : keys) {
+    if (std::optional<Bytes> storage_key = node.records.find_uncached_key(membership_interval, key))
+      storage_keys.push_back(std::move(*storage_key));
+  }
+  return storage_keys;
 }
 
 Task<> prefetch_records(NodeState node, std::vector<Bytes> keys) {
@@ -62,7 +68,7 @@ Task<> prefetch_key_checks(NodeState node, std::vector<Bytes> keys) {
 
 Task<> prefetch_record_page(NodeState node, MembershipInterval membership_interval, const Bytes& begin,
                             std::size_t max_count) {
-  return prefetch_index_range(node, node.records.get_scan_range(membership_interval, begin, max_count));
+  return prefetch_range(node.runtime, node.storage, node.records.get_scan_range(membership_interval, begin, max_count));
 }
 
 Task<> prefetch_page_checks(NodeState node, const Membership& membership, Bytes begin) {

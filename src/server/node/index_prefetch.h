@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "server/node/node_state.h"
@@ -9,10 +10,11 @@ namespace tierq {
 // Ends once a `Storage::get` of any of `storage_keys` is unlikely to make the event loop wait for the device.
 Task<> prefetch_index_keys(NodeState node, std::vector<Bytes> storage_keys);
 
-// The same for a `Storage::scan` of `range`.
-Task<> prefetch_index_range(NodeState node, ScanRange range);
+// The storage keys of those records of `keys` that are not in the `RecordStore`'s own cache.
+std::vector<Bytes> list_record_keys(const NodeState& node, MembershipInterval membership_interval,
+                                    std::span<const Bytes> keys);
 
-// The same for the records of `keys` in the node's current groups.
+// As `prefetch_index_keys`, for the records of `keys` in the node's current groups.
 Task<> prefetch_records(NodeState node, std::vector<Bytes> keys);
 
 // The same for those records, and for the check of their shards by the `MembershipTable`.

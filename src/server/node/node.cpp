@@ -5,6 +5,8 @@
 #include "control/client/heartbeat_sender.h"
 #include "control/client/recovery_messages.h"
 #include "control/placement/store_id.h"
+#include "runtime/range_read.h"
+#include "runtime/storage_keys.h"
 #include "server/node/node_services.h"
 #include "server/node/startup/control_replicas.h"
 #include "server/node/startup/disk_volumes.h"
@@ -13,6 +15,7 @@
 #include "server/node/startup/predecessor_tracker.h"
 #include "server/node/startup/store_succession.h"
 #include "server/node/startup/upgrade_guard.h"
+#include "server/node/startup/usage_recount.h"
 #include "server/node/startup/volume_adoption.h"
 #include "server/node/startup/volume_state.h"
 #include "server/node/startup/write_count_exchange.h"
@@ -132,6 +135,9 @@ class StorageNode final : public Node {
       co_return;
     }
     logs_ = std::move(volumes->logs);
+    const Bytes journal_prefix = make_storage_key(KeySpace::kChangeJournal);  // The services load it in one event.
+    co_await prefetch_range(runtime_, storage_,
+                            {journal_prefix, get_prefix_end(journal_prefix), ChangeJournal::kMaxLoadedCount});
     WriteBatch batch;
     stage_node_metadata(batch, metadata_);
     stage_process_ids(batch, process_ids_);
@@ -180,7 +186,13 @@ class StorageNode final : public Node {
     if (!heartbeats_ || !heartbeats_->is_registered() || maps_.get_map().groups.empty()) return;
     if (!maps_.get_refusal().ok()) return;
     volume_status_ = check_volume_clusters();
-    if (!volume_status_.ok()) return;
+    if (!volume_status_.ok() || is_recounting_) return;
+    if (const GroupLayout layout(maps_.get_map());
+        std::exchange(counted_split_count_, layout.get_split_count()) != layout.get_split_count() &&
+        needs_usage_recount(storage_, layout)) {
+      tasks_.spawn(count_records(layout));
+      return;
+    }
     replicas_.start_saving();
     maps_.register_handlers(server_);  // Until now, the map may have been of another history.
     services_.emplace(
@@ -193,6 +205,18 @@ class StorageNode final : public Node {
     server_.set_starting(false);
     heartbeats_->request_heartbeat();
     runtime_.get_logger().info("node {} serves at {} from epoch {}", config_.id, get_address(), maps_.get_map().epoch);
+  }
+
+  // The next maintenance starts the services. Their auditor will no longer see that the counters were outdated.
+  Task<> count_records(GroupLayout layout) {
+    is_recounting_ = true;
+    if (!UsageCounters::has_current_format(storage_)) {
+      WriteBatch batch;
+      Auditor::stage_full_audit(batch, config_.disk_count);
+      storage_.write(std::move(batch), [](const Status& /*status*/) {});
+    }
+    co_await recount_usage(runtime_, storage_, layout);
+    is_recounting_ = false;
   }
 
   void register_again() {
@@ -257,6 +281,8 @@ class StorageNode final : public Node {
   Status volume_status_;
   std::uint32_t replacement_tag_ = load_replacement_tag(storage_);
   std::vector<LogState> logs_;  // Until the services take them.
+  std::optional<std::uint8_t> counted_split_count_;
+  bool is_recounting_ = false;
   std::uint64_t boot_id_;
   TimePoint start_time_;
   rpc::Client client_;

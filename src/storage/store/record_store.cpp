@@ -1,6 +1,7 @@
 #include "storage/store/record_store.h"
 
 #include "base/codec.h"
+#include "runtime/range_read.h"
 #include "runtime/storage_keys.h"
 #include "storage/store/key_kind.h"
 #include "storage/store/tail_stripe.h"
@@ -60,6 +61,24 @@ MembershipInterval consume_stored_interval(std::string_view& storage_key) {
   return {consume_key_part<GroupId>(storage_key), consume_key_part<Epoch>(storage_key)};
 }
 
+ScanRange make_interval_search_range(MembershipInterval begin) {
+  return {make_record_key(begin, {}), get_prefix_end(make_storage_key(KeySpace::kRecord)), 1};
+}
+
+Result<std::optional<MembershipInterval>> parse_first_interval(const Result<RangeEntries>& rows) {
+  if (!rows.ok()) return rows.status();
+  if (rows->empty()) return std::nullopt;
+  std::string_view storage_key = rows->front().first;
+  return consume_stored_interval(storage_key);
+}
+
+// It has one more entry than is purged, which is the next cursor.
+ScanRange make_purge_range(MembershipInterval stored_interval, Epoch purge_epoch, std::size_t max_count,
+                           const std::optional<Bytes>& cursor) {
+  return {std::max(make_tombstone_key(stored_interval, 0, {}), cursor.value_or("")),
+          make_tombstone_key(stored_interval, purge_epoch, {}), max_count + 1};
+}
+
 MembershipInterval find_key_interval(const GroupLayout& layout, MembershipInterval stored_interval,
                                      std::string_view key) {
   return {layout.find_group(stored_interval.group, key), stored_interval.join_epoch};
@@ -83,12 +102,24 @@ std::vector<Bytes> RecordStore::Batch::list_keys() const {
 Status RecordStore::load_usage() {
   is_usage_exact_ = usage_.load_counters(storage_, layout_.get_split_count());
   if (is_usage_exact_ && (UsageCounters::has_current_format(storage_) || migrate_usage().ok())) return absl::OkStatus();
-  usage_ = {};
+  std::optional<Bytes> cursor;
+  return count_usage(cursor, std::numeric_limits<std::size_t>::max());
+}
+
+Status RecordStore::count_usage(std::optional<Bytes>& cursor, std::size_t max_count) {
   WriteBatch batch;
   const auto flush_batch = [&] { storage_.write(std::exchange(batch, {}), [](const Status& /*status*/) {}); };
-  UsageCounters::stage_invalidation(batch);
+  if (!cursor) {
+    usage_ = {};
+    UsageCounters::stage_invalidation(batch);
+  }
   const Bytes prefix = make_storage_key(KeySpace::kRecord);
-  Status status = storage_.scan(prefix, get_prefix_end(prefix), [&](std::string_view key, auto value) {
+  const Bytes begin = std::exchange(cursor, std::nullopt).value_or(prefix);
+  Status status = storage_.scan(begin, get_prefix_end(prefix), [&](std::string_view key, auto value) {
+    if (max_count-- == 0) {
+      cursor = Bytes(key);
+      return false;
+    }
     const MembershipInterval membership_interval = consume_stored_interval(key);
     const Record record = decode_counted_record(value);
     usage_.count_record(find_key_interval(layout_, membership_interval, key), key, record, 1);
@@ -97,9 +128,9 @@ Status RecordStore::load_usage() {
     if (batch.mutations.size() >= kMaxMigrationBatchSize) flush_batch();
     return true;
   });
-  is_usage_exact_ = status.ok();
+  is_usage_exact_ = status.ok() && !cursor;
   if (is_usage_exact_) usage_.stage_all(batch, layout_.get_split_count());
-  flush_batch();
+  if (!batch.mutations.empty()) flush_batch();
   return status;
 }
 
@@ -368,16 +399,15 @@ Status RecordStore::stage_purge(Batch& batch, MembershipInterval membership_inte
                                 std::size_t max_count, std::optional<Bytes>& cursor) {
   const GroupId group = membership_interval.group;
   membership_interval = get_stored_interval(membership_interval);
-  const Bytes begin = std::max(make_tombstone_key(membership_interval, 0, {}), cursor.value_or(""));
+  const ScanRange range = make_purge_range(membership_interval, purge_epoch, max_count, cursor);
   const std::size_t prefix_size = make_tombstone_key(membership_interval, 0, {}).size();
   std::vector<Bytes> keys;
   cursor.reset();
-  Status status = storage_.scan(begin, make_tombstone_key(membership_interval, purge_epoch, {}),
-                                [&](std::string_view key, auto /*value*/) {
-                                  if (keys.size() == max_count) cursor = Bytes(key);
-                                  if (!cursor) keys.emplace_back(key.substr(prefix_size));
-                                  return !cursor;
-                                });
+  Status status = storage_.scan(range.begin, range.end, [&](std::string_view key, auto /*value*/) {
+    if (keys.size() == max_count) cursor = Bytes(key);
+    if (!cursor) keys.emplace_back(key.substr(prefix_size));
+    return !cursor;
+  });
   for (const Bytes& key : keys) {
     if (!layout_.contains_key(group, key)) continue;
     // A staged record replaces the tombstone, and removes it from the queue.
@@ -388,6 +418,19 @@ Status RecordStore::stage_purge(Batch& batch, MembershipInterval membership_inte
       stage_erasure(batch, membership_interval, key, /*erase_from_index=*/true);
   }
   return status;
+}
+
+Task<std::vector<Bytes>> RecordStore::list_purged_keys(Runtime& runtime, MembershipInterval membership_interval,
+                                                       Epoch purge_epoch, std::size_t max_count,
+                                                       std::optional<Bytes> cursor) {
+  const MembershipInterval stored_interval = get_stored_interval(membership_interval);
+  const std::size_t prefix_size = make_tombstone_key(stored_interval, 0, {}).size();
+  const Result<RangeEntries> rows =
+      co_await read_range(runtime, storage_, make_purge_range(stored_interval, purge_epoch, max_count, cursor));
+  std::vector<Bytes> keys;
+  for (const auto& [storage_key, value] : rows.value_or(RangeEntries()))
+    keys.push_back(storage_key.substr(prefix_size));
+  co_return keys;
 }
 
 Record RecordStore::track_mutation(Batch& batch, StagedKey key, const Record& record, bool is_new_key) {
@@ -510,14 +553,13 @@ Result<std::optional<Epoch>> RecordStore::find_sync_marker(GroupId group) {
 }
 
 Result<std::optional<MembershipInterval>> RecordStore::find_membership_interval(MembershipInterval begin) {
-  std::optional<MembershipInterval> membership_interval;
-  Status status = storage_.scan(make_record_key(begin, {}), get_prefix_end(make_storage_key(KeySpace::kRecord)),
-                                [&](std::string_view key, std::string_view /*value*/) {
-                                  membership_interval = consume_stored_interval(key);
-                                  return false;
-                                });
-  if (!status.ok()) return status;
-  return membership_interval;
+  return parse_first_interval(storage_.collect_entries(make_interval_search_range(begin)));
+}
+
+Task<Result<std::optional<MembershipInterval>>> RecordStore::read_next_interval(Runtime& runtime,
+                                                                                MembershipInterval begin) {
+  const Result<RangeEntries> rows = co_await read_range(runtime, storage_, make_interval_search_range(begin));
+  co_return parse_first_interval(rows);
 }
 
 std::optional<Epoch> RecordStore::get_min_staged_epoch() const {

@@ -7,6 +7,8 @@
 #include <span>
 #include <vector>
 
+#include "base/task.h"
+#include "runtime/runtime.h"
 #include "runtime/storage.h"
 #include "storage/store/change_journal.h"
 #include "storage/store/group_layout.h"
@@ -58,6 +60,10 @@ class RecordStore {
 
   // Call before the first mutation. Storage without counters has its records counted and its tombstones queued, once.
   Status load_usage();
+
+  // One step of that count, for up to `max_count` records. `cursor` is a storage key, and has no value before the first
+  // step and after the last. No mutation may come between the steps.
+  Status count_usage(std::optional<Bytes>& cursor, std::size_t max_count);
 
   // Counts up to `max_count` further records by the groups of the next split. Returns true once all are counted.
   bool prepare_split(std::size_t max_count);
@@ -163,6 +169,10 @@ class RecordStore {
   Status stage_purge(Batch& batch, MembershipInterval membership_interval, Epoch purge_epoch, std::size_t max_count,
                      std::optional<Bytes>& cursor);
 
+  // The keys whose records that call would read, through `Storage::read_range`. Yields none after an error.
+  Task<std::vector<Bytes>> list_purged_keys(Runtime& runtime, MembershipInterval membership_interval, Epoch purge_epoch,
+                                            std::size_t max_count, std::optional<Bytes> cursor);
+
   // Stores `record`, which must differ from the latest one of `key` only in that it is confirmed.
   void stage_confirmation(Batch& batch, MembershipInterval membership_interval, std::string_view key,
                           const Record& record);
@@ -189,6 +199,9 @@ class RecordStore {
 
   // The first stored interval at or after `begin` that has a record.
   Result<std::optional<MembershipInterval>> find_membership_interval(MembershipInterval begin);
+
+  // The same through `Storage::read_range`.
+  Task<Result<std::optional<MembershipInterval>>> read_next_interval(Runtime& runtime, MembershipInterval begin);
 
   // The lowest epoch of a record that is staged but not durable.
   [[nodiscard]] std::optional<Epoch> get_min_staged_epoch() const;

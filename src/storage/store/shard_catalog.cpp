@@ -1,7 +1,5 @@
 #include "storage/store/shard_catalog.h"
 
-#include <limits>
-
 #include "base/codec.h"
 #include "runtime/range_read.h"
 #include "runtime/storage_keys.h"
@@ -169,22 +167,18 @@ Task<Result<std::vector<CatalogEntry>>> ShardCatalog::read_catalog(Runtime& runt
   return read_rows(runtime, storage_, make_catalog_range(previous, max_count), parse_catalog_row);
 }
 
-Task<Result<std::vector<CatalogEntry>>> ShardCatalog::read_shards(Runtime& runtime, const Bytes& key) const {
-  const Version end{.epoch = std::numeric_limits<Epoch>::max()};
-  return read_rows(runtime, storage_, make_version_range(key, end, std::numeric_limits<std::size_t>::max()),
-                   parse_catalog_row);
-}
-
 Result<std::vector<CatalogEntry>> ShardCatalog::find_older_shards(const Bytes& key, Version version,
                                                                   std::size_t max_count) {
   return parse_rows(storage_.collect_entries(make_version_range(key, version, max_count)), parse_catalog_row);
 }
 
-Result<std::vector<CatalogEntry>> ShardCatalog::find_shards_after(const ShardId& previous, Version version,
-                                                                  std::size_t max_count) {
-  ScanRange range = make_version_range(previous.key, version, max_count);
-  range.begin = get_successor(make_catalog_key(previous));
-  return parse_rows(storage_.collect_entries(range), parse_catalog_row);
+Task<Result<std::vector<CatalogEntry>>> ShardCatalog::read_older_shards(Runtime& runtime, const Bytes& key,
+                                                                        Version version,
+                                                                        const std::optional<ShardId>& previous,
+                                                                        std::size_t max_count) const {
+  ScanRange range = make_version_range(key, version, max_count);
+  if (previous) range.begin = get_successor(make_catalog_key(*previous));
+  return read_rows(runtime, storage_, std::move(range), parse_catalog_row);
 }
 
 Result<std::vector<ListedEntry>> ShardCatalog::scan_log(LogAddress begin, LogAddress end, std::size_t max_count) {

@@ -55,14 +55,13 @@ class ShardCatalog {
   Task<Result<std::vector<CatalogEntry>>> read_catalog(Runtime& runtime, const ShardId* previous,
                                                        std::size_t max_count) const;
 
-  // The same for all shards of `key`.
-  Task<Result<std::vector<CatalogEntry>>> read_shards(Runtime& runtime, const Bytes& key) const;
-
   // Returns up to `max_count` shards of `key` with a version below `version`.
   Result<std::vector<CatalogEntry>> find_older_shards(const Bytes& key, Version version, std::size_t max_count);
 
-  // The same for the key of `previous`, but only the shards that follow `previous` in the catalog.
-  Result<std::vector<CatalogEntry>> find_shards_after(const ShardId& previous, Version version, std::size_t max_count);
+  // The same through `Storage::read_range`, for the shards that follow `previous` in the catalog if that is set.
+  Task<Result<std::vector<CatalogEntry>>> read_older_shards(Runtime& runtime, const Bytes& key, Version version,
+                                                            const std::optional<ShardId>& previous,
+                                                            std::size_t max_count) const;
 
   // Returns up to `max_count` shards whose addresses are in [begin, end), in the order of the log.
   Result<std::vector<ListedEntry>> scan_log(LogAddress begin, LogAddress end, std::size_t max_count);

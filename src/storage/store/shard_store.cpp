@@ -195,14 +195,14 @@ void ShardStore::read_data(const CatalogEntry& entry, ShardReadMode mode, ReadCa
                     std::move(on_read));
 }
 
-void ShardStore::start_probe(WriteCallback on_read) {
+void ShardStore::start_probe(WriteCallback on_read, bool waits_for_writes) {
   const std::string name = log_end_.offset > 0 ? make_segment_name(log_end_.segment) : kSuperblockName;
-  jobs_.submit_read(
-      [name, bits = runtime_.get_random().draw_bits()](Volume& volume) {
-        const Status status = read_uncached_block(volume, name, bits);
-        return absl::IsNotFound(status) ? read_uncached_block(volume, kSuperblockName, 0) : status;
-      },
-      std::move(on_read));
+  auto read_block = [name, bits = runtime_.get_random().draw_bits()](Volume& volume) {
+    const Status status = read_uncached_block(volume, name, bits);
+    return absl::IsNotFound(status) ? read_uncached_block(volume, kSuperblockName, 0) : status;
+  };
+  waits_for_writes ? jobs_.submit_write(std::move(read_block), std::move(on_read))
+                   : jobs_.submit_read(std::move(read_block), std::move(on_read));
 }
 
 void ShardStore::start_write(CatalogEntry entry, Shard shard, WriteCallback on_durable) {

@@ -46,8 +46,9 @@ class ShardStore {
   // Replaces a shard of the same id. Writes that start together share a sync. Fails with kOutOfRange on a full volume.
   void start_write(CatalogEntry entry, Shard shard, WriteCallback on_durable);
 
-  // Reads one block that is not cached, to measure the device.
-  void start_probe(WriteCallback on_read);
+  // Reads one block that is not cached, to measure the device. With `waits_for_writes`, it follows the volume's write
+  // jobs.
+  void start_probe(WriteCallback on_read, bool waits_for_writes = false);
 
   // Lookups see these changes at once. They are durable no later than the next write of the storage.
   void erase_shard(const ShardId& id);

@@ -21,6 +21,10 @@ Bytes make_marker_value(std::uint8_t split_count, std::string_view version = kMa
   return Bytes(version) + (split_count == 0 ? "" : "/" + std::to_string(split_count));
 }
 
+bool is_valid_marker(std::string_view value, std::uint8_t split_count) {
+  return value == make_marker_value(split_count) || value == make_marker_value(split_count, kEarlierMarkerValue);
+}
+
 // The four kinds of keys differ in length.
 Bytes make_marker_key() { return make_storage_key(KeySpace::kUsage); }
 Bytes make_counter_key(TenantId tenant) { return make_storage_key(KeySpace::kUsage, tenant); }
@@ -109,14 +113,17 @@ bool UsageCounters::has_current_format(Storage& storage) {
   return storage.get(make_marker_key()).value_or(std::nullopt).value_or("").starts_with(kMarkerValue);
 }
 
+bool UsageCounters::has_counters(Storage& storage, std::uint8_t split_count) {
+  return is_valid_marker(storage.get(make_marker_key()).value_or(std::nullopt).value_or(""), split_count);
+}
+
 bool UsageCounters::load_counters(Storage& storage, std::uint8_t split_count) {
   bool is_valid = false;
   const Status status =
       storage.scan(make_marker_key(), get_prefix_end(make_marker_key()), [&](std::string_view key, auto value) {
         key.remove_prefix(1);
         if (key.empty()) {
-          is_valid =
-              value == make_marker_value(split_count) || value == make_marker_value(split_count, kEarlierMarkerValue);
+          is_valid = is_valid_marker(value, split_count);
         } else if (is_valid && key.size() == sizeof(TenantId)) {
           is_valid = decode_counter(value, tenants_[consume_key_part<TenantId>(key)]);
         } else if (is_valid && key.size() == sizeof(GroupId) + sizeof(Epoch)) {

@@ -40,6 +40,9 @@ class UsageCounters {
   // False if an earlier release has stored the counters, or if they were invalidated.
   static bool has_current_format(Storage& storage);
 
+  // False if `load_counters` is certain to fail.
+  static bool has_counters(Storage& storage, std::uint8_t split_count);
+
   // Returns false if `storage` has no valid counters for the groups after `split_count` splits.
   bool load_counters(Storage& storage, std::uint8_t split_count = 0);
 

@@ -82,7 +82,6 @@ class DeviceTest(KnownIssueTest):
         volume = self.mount_volume("volume", 1024 * MIB, has_journal=False)
         self.assertLess(self.measure_writes_per_shard(volume, self.directory / "index"), MAX_WRITES_PER_SHARD)
 
-    @expect_failure
     def test_the_status_names_a_hung_device_with_an_uncached_index(self):
         key_count = 3000
         fault_path = self.directory / "fault"

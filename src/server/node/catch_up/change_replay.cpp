@@ -17,12 +17,7 @@ constexpr std::size_t kMaxLogCount = 3;
 
 // After a reboot each lookup would make the event loop wait for the device.
 Task<> prefetch_records(NodeState node, MembershipInterval membership_interval, const std::vector<Bytes>& keys) {
-  std::vector<Bytes> storage_keys;
-  for (const Bytes& key : keys) {
-    if (std::optional<Bytes> storage_key = node.records.find_uncached_key(membership_interval, key))
-      storage_keys.push_back(std::move(*storage_key));
-  }
-  co_await prefetch_index_keys(node, std::move(storage_keys));
+  return prefetch_index_keys(node, list_record_keys(node, membership_interval, keys));
 }
 
 // Removes the keys and records of `changes` that `own_page` has as well.

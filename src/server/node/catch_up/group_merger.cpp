@@ -228,6 +228,7 @@ Task<Result<GroupMerger::Comparison>> GroupMerger::merge_recent_changes(Membersh
   for (std::uint32_t hint_count = kHintFactor;
        hint_count <= kHintFactor * RecentChanges::kMinKeyCount && keys.size() <= RecentChanges::kMinKeyCount;
        hint_count *= kHintFactor) {
+    co_await prefetch_records(node_, {keys.begin(), keys.end()});
     if (Status status = co_await purger_.purge_tombstones(membership); !status.ok()) co_return status;
     CompareRecords request{.keys = {keys.begin(), keys.end()}, .hint_count = hint_count};
     const std::optional<RecordDigests> digest =

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "control/placement/salvage.h"
+#include "server/node/index_prefetch.h"
 
 namespace tierq {
 namespace {
@@ -25,11 +26,32 @@ MergeService::MergeService(NodeState node, const TombstonePurger& purger, VotedE
                                     [this, request, responder] { responder.send_result(answer_request(request)); });
   });
   server.register_handler<CompareRecords>(
-      [this](const CompareRecords& request, auto responder) { responder.send_result(answer_request(request)); });
+      [this](CompareRecords request, auto responder) { serve_keys(std::move(request), responder); });
   server.register_handler<FetchRecords>(
-      [this](const FetchRecords& request, auto responder) { responder.send_result(answer_request(request)); });
+      [this](FetchRecords request, auto responder) { serve_keys(std::move(request), responder); });
   server.register_handler<ListChanges>(
-      [this](const ListChanges& request, auto responder) { responder.send_result(list_changes(request)); });
+      [this](const ListChanges& request, auto responder) { serve_changes(request, responder); });
+}
+
+template <typename Request>
+void MergeService::serve_keys(Request request, rpc::Responder<Request> responder) {
+  const auto source = find_source(request.group, request.group_epoch);
+  if (!source.ok()) return responder.send_error(source.status());
+  std::vector<Bytes> storage_keys = list_record_keys(node_, source->first, request.keys);
+  node_.storage.serve_when_cached(std::move(storage_keys), responder, [this, request = std::move(request), responder] {
+    responder.send_result(answer_request(request));
+  });
+}
+
+void MergeService::serve_changes(const ListChanges& request, rpc::Responder<ListChanges> responder) {
+  const auto source = find_source(request.group, request.group_epoch);
+  if (!source.ok()) {
+    responder.send_error(source.status());
+    return;
+  }
+  const RecentChanges::Chunk chunk = node_.records.get_recent_changes().read_chunk(source->first, request.cursor);
+  node_.storage.serve_when_cached(list_record_keys(node_, source->first, chunk.keys), responder,
+                                  [this, request, responder] { responder.send_result(list_changes(request)); });
 }
 
 // One log per group is enough. So the priority falls with the distance from the absent slot, and nodes that lack memory

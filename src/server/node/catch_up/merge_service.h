@@ -17,6 +17,11 @@ class MergeService {
   void handle_map_change(const MapChanges& changes);
 
  private:
+  // Waits for the records of `request.keys` to be cached.
+  template <typename Request>
+  void serve_keys(Request request, rpc::Responder<Request> responder);
+
+  void serve_changes(const ListChanges& request, rpc::Responder<ListChanges> responder);
   Result<ChangeList> list_changes(const ListChanges& request);
 
   template <typename Request>

@@ -105,6 +105,7 @@ void DiskArray::open_disk(std::uint8_t disk_index, const LogState& log) {
   unit.shards->set_stage_handler(
       [this, disk_index](WriteBatch& batch, const Bytes& key) { on_stage_(batch, disk_index, key); });
   unit.failed = false;
+  unit.has_hung = log.may_recover;
   unit.failed_probe_count = 0;
 }
 
@@ -338,6 +339,28 @@ void DiskArray::rewrite_shard(std::uint8_t disk_index, ShardId id, const ShardVi
 void DiskArray::submit_write(std::uint8_t disk_index, CatalogEntry entry, Shard shard, const IoTags& tags,
                              WriteCallback callback) {
   ++pending_writes_[entry.id.version.write_id].shard_count;
+  // The end of the write looks up an earlier copy of the shard.
+  const Bytes key = get_shards(disk_index).get_catalog().make_catalog_key(entry.id);
+  if (storage_.is_cached(key)) {
+    queue_write(disk_index, std::move(entry), std::move(shard), tags, std::move(callback));
+    return;
+  }
+  ++units_[disk_index].loading_count;
+  storage_.read(key, /*allows_file_range=*/false,
+                [this, disk_index, entry = std::move(entry), shard = std::move(shard), tags,
+                 callback = std::move(callback)](const auto& /*value*/) mutable {
+                  --units_[disk_index].loading_count;
+                  queue_write(disk_index, std::move(entry), std::move(shard), tags, std::move(callback));
+                });
+}
+
+void DiskArray::queue_write(std::uint8_t disk_index, CatalogEntry entry, Shard shard, const IoTags& tags,
+                            WriteCallback callback) {
+  if (is_failed(disk_index)) {
+    end_pending_write(entry.id);
+    callback(absl::DataLossError("the disk has failed"), {});
+    return;
+  }
   submit_io(disk_index, IoKind::kWrite, tags,
             [this, disk_index, entry = std::move(entry), shard = std::move(shard), callback = std::move(callback)](
                 const Status& io_status, const qos::Receipt& receipt, Disk::Completion on_complete) mutable {
@@ -377,7 +400,10 @@ Task<Result<std::vector<CatalogEntry>>> DiskArray::scan_catalog(std::uint8_t dis
 }
 
 Task<Result<std::vector<CatalogEntry>>> DiskArray::list_shards(std::uint8_t disk_index, Bytes key) {
-  auto entries = co_await get_shards(disk_index).get_catalog().read_shards(runtime_, key);
+  auto entries = co_await get_shards(disk_index)
+                     .get_catalog()
+                     .read_older_shards(runtime_, key, {.epoch = std::numeric_limits<Epoch>::max()}, std::nullopt,
+                                        std::numeric_limits<std::size_t>::max());
   check_catalog_status(disk_index, entries.status());
   co_return entries;
 }
@@ -507,7 +533,10 @@ void DiskArray::start_probe(std::uint8_t disk_index) {
           on_complete();
           finish_probe(disk_index, result);
         };
-        status.ok() && !are_disks_modeled_ ? unit.shards->start_probe(std::move(on_done)) : on_done(status);
+        // A recovery of the log would wait behind a write job that still hangs.
+        status.ok() && (!are_disks_modeled_ || unit.has_hung)
+            ? unit.shards->start_probe(std::move(on_done), /*waits_for_writes=*/unit.has_hung)
+            : on_done(status);
       });
 }
 

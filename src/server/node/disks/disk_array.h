@@ -74,7 +74,7 @@ class DiskArray {
   Task<Result<std::vector<ListedEntry>>> scan_log(std::uint8_t disk_index, LogAddress begin, LogAddress end,
                                                   std::size_t max_count);
 
-  // The same for `ShardCatalog::read_shards`.
+  // The same for all shards of `key`.
   Task<Result<std::vector<CatalogEntry>>> list_shards(std::uint8_t disk_index, Bytes key);
 
   // Returns true if a shard of `version` is being written. The change handler then runs when the write ends.
@@ -145,7 +145,8 @@ class DiskArray {
     int passed_probe_count = 0;  // In a row, since the disk hung.
     bool is_freeing_space = false;
     bool is_volume_full = false;
-    std::size_t loading_count = 0;  // Reads that have left the scheduler and wait for the storage.
+    std::size_t loading_count =
+        0;  // Reads that have left the scheduler, and writes before it, that wait for the storage.
   };
 
   // Write id, stripe, shard index, disk index, and whether the read is reserved: it must not wait as long as a spare
@@ -188,6 +189,8 @@ class DiskArray {
   void expire_loads();
   void submit_write(std::uint8_t disk_index, CatalogEntry entry, Shard shard, const IoTags& tags,
                     WriteCallback callback);
+  void queue_write(std::uint8_t disk_index, CatalogEntry entry, Shard shard, const IoTags& tags,
+                   WriteCallback callback);
   [[nodiscard]] double get_repair_fraction() const;
   void mark_repair_bottlenecks();
   void update_repair_ceiling(Disk& disk);

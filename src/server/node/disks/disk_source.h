@@ -10,8 +10,9 @@ namespace tierq {
 
 // One disk of a node's configuration.
 struct DiskLocation {
-  std::string path;        // A mount point, or empty for the disk's subdirectory of the index's directory.
-  bool is_failed = false;  // The node does not access the directory.
+  std::string path;                // A mount point, or empty for the disk's subdirectory of the index's directory.
+  bool is_failed = false;          // The node does not access the directory.
+  bool has_hung_at_start = false;  // At the last start of the node within this process.
 };
 
 // The part of a node's configuration that can change while its process runs.

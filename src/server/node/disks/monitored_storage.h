@@ -1,5 +1,9 @@
 #pragma once
 
+#include <memory>
+#include <utility>
+#include <vector>
+
 #include "runtime/runtime.h"
 #include "runtime/storage.h"
 #include "server/node/disks/device_monitor.h"
@@ -56,6 +60,21 @@ class MonitoredStorage final : public Storage {
       --waiting_count_;
       serve();
     });
+  }
+
+  // The same for several keys.
+  void serve_when_cached(std::vector<Bytes> keys, const auto& responder, auto serve) {
+    std::erase_if(keys, [&](const Bytes& key) { return is_cached(key); });
+    if (keys.empty()) return serve();
+    if (!try_add_waiter(responder)) return;
+    const auto pending = std::make_shared<std::pair<std::size_t, decltype(serve)>>(keys.size(), std::move(serve));
+    for (const Bytes& key : keys) {
+      read(key, /*allows_file_range=*/false, [this, pending](const auto& /*value*/) {
+        if (--pending->first > 0) return;
+        --waiting_count_;
+        pending->second();
+      });
+    }
   }
 
   // The same for a `scan` of `range`.

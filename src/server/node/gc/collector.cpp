@@ -1,6 +1,9 @@
 #include "server/node/gc/collector.h"
 
+#include <ranges>
+
 #include "base/random.h"
+#include "server/node/index_prefetch.h"
 #include "storage/protocol/shard_reader.h"
 #include "storage/store/tail_stripe.h"
 
@@ -107,13 +110,32 @@ Task<> Collector::run_releases() {
       co_await sleep_for(node_.runtime, kBatchInterval);
     }
     const TimePoint now = node_.runtime.now();
+    co_await prefetch_index_keys(node_, list_due_catalog_keys(now));
     expire_search_cursors(now);
     for (std::size_t count = 0; count < kMaxBatchSize && !releases_.empty() && releases_.front().due_time <= now;) {
       Release release = std::move(releases_.front().release);
       releases_.pop_front();
-      count += 1 + (release.shard ? erase_known_shards(std::move(release)) : erase_older_shards(std::move(release)));
+      if (release.shard) {
+        count += 1 + erase_known_shards(std::move(release));
+      } else {
+        count += 1 + co_await erase_older_shards(std::move(release));
+      }
     }
   }
+}
+
+// A release of a known shard counts as at least two of a batch.
+std::vector<Bytes> Collector::list_due_catalog_keys(TimePoint now) const {
+  std::vector<Bytes> storage_keys;
+  for (const auto& [due_time, release] : releases_ | std::views::take(kMaxBatchSize / 2)) {
+    if (due_time > now) break;
+    if (const std::optional<KnownShard>& shard = release.shard) {
+      const ShardCatalog& catalog = node_.disks.get_shards(release.disk_index).get_catalog();
+      storage_keys.push_back(
+          catalog.make_catalog_key({release.key, shard->version, shard->first_stripe, shard->shard_index}));
+    }
+  }
+  return storage_keys;
 }
 
 void Collector::expire_search_cursors(TimePoint now) {
@@ -136,14 +158,18 @@ std::size_t Collector::erase_known_shards(Release release) {
   return stripe_count;
 }
 
-std::size_t Collector::erase_older_shards(Release release) {
-  ShardStore& shards = node_.disks.get_shards(release.disk_index);
+// Only `run_releases` changes `search_cursors_`.
+Task<std::size_t> Collector::erase_older_shards(Release release) {
   SearchCursor& cursor = search_cursors_[std::pair(release.disk_index, release.key)];
   cursor.is_recent = true;
-  const Result<std::vector<CatalogEntry>> entries =
-      cursor.last_id ? shards.get_catalog().find_shards_after(*cursor.last_id, release.version, kMaxBatchSize)
-                     : shards.get_catalog().find_older_shards(release.key, release.version, kMaxBatchSize);
-  if (!entries.ok() || entries->empty()) return 0;
+  const ShardCatalog catalog(node_.storage, release.disk_index);
+  const auto entries =
+      co_await catalog.read_older_shards(node_.runtime, release.key, release.version, cursor.last_id, kMaxBatchSize);
+  if (!entries.ok() || entries->empty()) co_return 0;
+  std::vector<Bytes> storage_keys;
+  for (const CatalogEntry& entry : *entries) storage_keys.push_back(catalog.make_catalog_key(entry.id));
+  co_await prefetch_index_keys(node_, std::move(storage_keys));
+  ShardStore& shards = node_.disks.get_shards(release.disk_index);
   for (const CatalogEntry& entry : *entries) {
     const ShardId& id = entry.id;
     if (is_pinned(id.version)) {
@@ -154,7 +180,7 @@ std::size_t Collector::erase_older_shards(Release release) {
   }
   cursor.last_id = entries->back().id;
   if (entries->size() == kMaxBatchSize) releases_.push_front({node_.runtime.now(), std::move(release)});
-  return entries->size();
+  co_return entries->size();
 }
 
 // The stripes of one version share a release.

@@ -58,8 +58,9 @@ class Collector {
 
   // These return the number of shards that they have visited, and enqueue a release for those that remain.
   std::size_t erase_known_shards(Release release);
-  std::size_t erase_older_shards(Release release);
+  Task<std::size_t> erase_older_shards(Release release);
 
+  [[nodiscard]] std::vector<Bytes> list_due_catalog_keys(TimePoint now) const;
   void enqueue_pinned_shard(std::uint8_t disk_index, const ShardId& id);
 
   NodeState node_;

@@ -81,8 +81,10 @@ bool has_stored_record(const NodeState& node, const ShardId& id) {
 
 Task<> erase_ended_membership_intervals(NodeState node) {
   MembershipInterval begin;
-  while (const std::optional<MembershipInterval> stored_interval =
-             node.records.find_membership_interval(begin).value_or(std::nullopt)) {
+  for (std::size_t count = 1;; ++count) {
+    if (count % kStepSize == 0) co_await sleep_for(node.runtime, kStepInterval);
+    const auto stored_interval = (co_await node.records.read_next_interval(node.runtime, begin)).value_or(std::nullopt);
+    if (!stored_interval) co_return;
     for (const GroupId group : node.records.get_layout().list_descendants(stored_interval->group)) {
       const MembershipInterval membership_interval{group, stored_interval->join_epoch};
       // A half that was erased before shares its stored interval with one that has records.

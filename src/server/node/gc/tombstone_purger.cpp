@@ -1,5 +1,7 @@
 #include "server/node/gc/tombstone_purger.h"
 
+#include "server/node/index_prefetch.h"
+
 namespace tierq {
 
 TombstonePurger::TombstonePurger(NodeState node) : node_(node), signal_(node.runtime) { tasks_.spawn(run_purges()); }
@@ -21,6 +23,9 @@ Task<Status> TombstonePurger::purge_tombstones(Membership& membership) {
   const Epoch purge_epoch = get_purge_epoch();
   if (membership.purged_epoch >= purge_epoch) co_return absl::OkStatus();
   for (std::optional<Bytes> cursor = Bytes(); cursor;) {
+    co_await prefetch_records(
+        node_, co_await node_.records.list_purged_keys(node_.runtime, membership.membership_interval, purge_epoch,
+                                                       kStepSize, cursor));
     if (!membership.is_current) co_return absl::CancelledError("the node left the group");
     RecordStore::Batch batch;
     const Status scan_status =

@@ -67,6 +67,11 @@ void Auditor::request_full_audit() {
   signal_.notify();
 }
 
+void Auditor::stage_full_audit(WriteBatch& batch, std::uint8_t disk_count) {
+  for (std::uint8_t index = 0; index < disk_count; ++index)
+    batch.put(make_progress_key(index), wire::encode(Progress{.next_group = 0}));
+}
+
 void Auditor::stage_catalog_audit(WriteBatch& batch, std::uint8_t disk_index) {
   Progress& progress = progress_[disk_index];
   if (!progress.is_finished && !progress.last_shard) return;

@@ -17,6 +17,9 @@ class Auditor {
   // Restarts the audit of every disk that is not being audited.
   void request_full_audit();
 
+  // The same before the auditor exists. It restarts the audits that are in progress.
+  static void stage_full_audit(WriteBatch& batch, std::uint8_t disk_count);
+
   // The catalog of the failed disk is audited once the disk works again.
   void stage_catalog_audit(WriteBatch& batch, std::uint8_t disk_index);
 

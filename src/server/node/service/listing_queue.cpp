@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/range_read.h"
 #include "runtime/storage_keys.h"
 #include "server/node/index_prefetch.h"
 #include "server/node/service/key_lister.h"
@@ -80,8 +81,9 @@ void ListingQueue::serve_listing(Listing listing, TimePoint now) {
 // With a delimiter, the listing may seek past the prefetched keys, and so come here again.
 Task<> ListingQueue::prefetch_listing(Listing listing, Bytes begin) {
   const ListRecords& request = listing.request;
-  co_await prefetch_index_range(node_, {RecordStore::make_listing_key(begin),
-                                        RecordStore::make_listing_key(request.range.end), request.max_count + 1U});
+  co_await prefetch_range(
+      node_.runtime, node_.storage,
+      {RecordStore::make_listing_key(begin), RecordStore::make_listing_key(request.range.end), request.max_count + 1U});
   std::vector<Bytes> keys;
   const auto add_key = [&](std::string_view key) {
     keys.emplace_back(key);

@@ -69,6 +69,7 @@ class VolumeOpener {
       if (status.ok() && is_disk_replaced) co_return DiskVolumes{.needs_restart = true};
     }
     if (has_log) co_await run_on_all_disks(&VolumeOpener::recover_disk);
+    record_hangs();
     co_return DiskVolumes{std::move(logs_)};
   }
 
@@ -77,6 +78,14 @@ class VolumeOpener {
 
   [[nodiscard]] bool is_mount_point(std::uint8_t disk_index) const {
     return config_.disk_source && !config_.disk_source->disks[disk_index].path.empty();
+  }
+
+  // A disk that passes its probes but hangs in every recovery would restart its node without end.
+  void record_hangs() {
+    for (std::uint8_t index = 0; config_.disk_source && index < config_.disk_count; ++index) {
+      bool& may_recover = logs_[index].may_recover;
+      if (std::exchange(config_.disk_source->disks[index].has_hung_at_start, may_recover)) may_recover = false;
+    }
   }
 
   void renew_store_ids() {
@@ -115,6 +124,7 @@ class VolumeOpener {
       runtime_.get_logger().error("disk {} has failed: {}: {}", disk_index, storage_.get_volume(disk_index).get_name(),
                                   get_message(status));
       logs_[disk_index].failure = absl::DataLossError(status.message());
+      logs_[disk_index].may_recover = absl::IsDeadlineExceeded(status);
     }
     finish_signal_.notify();
   }

@@ -16,6 +16,8 @@ constexpr std::size_t kMaxSegmentCount = 16;
 
 constexpr std::size_t kMaxCheckedCount = 256;
 
+constexpr std::size_t kMaxBlockSearchCount = 256;
+
 // Most erasures are of recent entries. A segment's counts take 64 KiB.
 constexpr std::size_t kMaxCountedSegmentCount = 4;
 
@@ -98,9 +100,25 @@ void LogSpace::add_erased_extent(LogAddress extent, std::uint64_t release_number
   if (erased_extents_.empty()) step_time_ = runtime_.now() + kStepDelay;
   erased_extents_.insert(extent);
   // Searching the index here spreads the searches. A step would make those of a whole second at once.
-  if (extent.size > 0 && extent.is_packed() && (count_erased_entry(extent) || is_block_in_use(get_block(extent))))
-    covered_extents_.insert(extent);
+  if (extent.size > 0 && extent.is_packed()) {
+    if (count_erased_entry(extent)) {
+      covered_extents_.insert(extent);
+    } else if (block_search_count_ < kMaxBlockSearchCount) {
+      tasks_.spawn(search_block(extent));
+    }
+  }
   release_number_ = std::max(release_number_, release_number);
+}
+
+// An entry that the read finds is erased later, if at all, and then adds an extent of its own. A step searches the
+// other blocks again, and finds them cached.
+Task<> LogSpace::search_block(LogAddress extent) {
+  const LogAddress block = get_block(extent);
+  ++block_search_count_;
+  const auto entries =
+      co_await catalog_.read_log(runtime_, {block.segment, block.offset}, {block.segment, block.get_end()}, 1);
+  --block_search_count_;
+  if (entries.ok() && !entries->empty() && erased_extents_.contains(extent)) covered_extents_.insert(extent);
 }
 
 // The end at `kMaxLogOffset` keeps a later start from replaying entries that are then freed.

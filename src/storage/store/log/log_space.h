@@ -52,6 +52,7 @@ class LogSpace {
   [[nodiscard]] bool is_last_block(LogAddress block) const;
   [[nodiscard]] bool is_block_in_use(LogAddress block);
   [[nodiscard]] bool is_removable(std::uint32_t segment);
+  Task<> search_block(LogAddress extent);
   Task<> search_segment(std::uint32_t segment);
   void finish_step(const Step& step);
 
@@ -79,6 +80,7 @@ class LogSpace {
   // that it has found empty.
   absl::btree_map<std::uint32_t, bool> searched_segments_;
   absl::btree_set<std::uint32_t> empty_segments_;
+  std::size_t block_search_count_ = 0;
   TaskScope tasks_;
 };
 

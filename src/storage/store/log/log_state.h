@@ -17,6 +17,7 @@ struct LogState {
 
   std::uint32_t last_segment = 0;  // The highest number that the volume or the index has.
   std::vector<LogAddress> erased_extents;
+  bool may_recover = false;  // The `failure` is a hang of the device, after which the disk should rejoin.
 };
 
 }  // namespace tierq

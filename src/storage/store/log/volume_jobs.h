@@ -60,7 +60,7 @@ class VolumeJobs {
 
 // Awaits a write job that returns a `Status` or a `Result`. Fails with kDeadlineExceeded once the volume has made no
 // progress for 10 s, which is well below the time after which the cluster gives up a node that has not started.
-// It also does so once `Volume::get_failed_read_time` exceeds `max_failed_read_time`.
+// It fails with kDataLoss once `Volume::get_failed_read_time` exceeds `max_failed_read_time`.
 template <typename Job>
 Task<std::invoke_result_t<Job&, Volume&>> await_job(Runtime& runtime, Volume& volume, Job job,
                                                     Duration max_failed_read_time = Duration::max()) {
@@ -77,7 +77,7 @@ Task<std::invoke_result_t<Job&, Volume&>> await_job(Runtime& runtime, Volume& vo
   for (std::uint64_t count = volume.get_progress_count(); stall < kHangTimeout;) {
     const bool is_finished = co_await signal.wait_until(runtime.now() + 1s);
     if (volume.get_failed_read_time() > max_failed_read_time)
-      co_return absl::DeadlineExceededError("its reads fail, and take too long to do so");
+      co_return absl::DataLossError("its reads fail, and take too long to do so");
     if (is_finished) break;
     const std::uint64_t earlier_count = std::exchange(count, volume.get_progress_count());
     stall = count == earlier_count ? stall + 1s : Duration::zero();

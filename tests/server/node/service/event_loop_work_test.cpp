@@ -1,8 +1,9 @@
 // What a node's event loop does in one pass, and that it leaves the index's device to workers.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
-#include "runtime/concurrent_loop.h"
+#include "runtime/storage_keys.h"
 #include "server/gateway/object/listing_window.h"
 #include "server/node/cluster_fixture.h"
 
@@ -22,11 +23,15 @@ class EventLoopWorkTest : public ClusterFixture {
     config_.storage.read_miss_latency = 1ns;  // So no test evicts a key between its prefetch and its use.
   }
 
-  // The keys are "x0/0" to "x99/9".
   void start_with_objects(const Bytes& metadata = {}) {
     start_cluster();
+    put_objects("x", metadata);
+  }
+
+  // The keys are `prefix` and "0/0" to "99/9".
+  void put_objects(std::string_view prefix, const Bytes& metadata = {}) {
     for (std::size_t index = 0; index < kObjectCount; ++index) {
-      const Bytes key = fmt::format("x{}/{}", index / 10, index % 10);
+      const Bytes key = fmt::format("{}{}/{}", prefix, index / 10, index % 10);
       const auto writer = run_task(get_objects().create_object(make_context(), key, Layout::for_size(1))).value();
       expect_ok(run_task(writer->write_stripe(0, "x", get_deadline())));
       expect_ok(run_task(writer->commit(metadata, get_deadline())));
@@ -79,6 +84,28 @@ TEST_F(EventLoopWorkTest, AStartReadsNoUncachedRecordOrShardEntry) {
   EXPECT_LT(count_blocking_reads([&] { restart_uncached(); }), kObjectCount / 10);
 }
 
+TEST_F(EventLoopWorkTest, AStartWithoutCountersCountsTheRecordsInSteps) {
+  config_.scan_budget = 3000;
+  start_with_objects();
+  for (const char* prefix : {"y", "z"}) put_objects(prefix);
+  kill_node(0);
+  const auto list_counters = [&] {
+    SimDisk::Entries entries = cluster_->get_node_disk(0).get_entries();
+    absl::erase_if(entries, [](const auto& entry) { return entry.first[0] != static_cast<char>(KeySpace::kUsage); });
+    return entries;
+  };
+  const SimDisk::Entries counters = list_counters();
+  WriteBatch batch;
+  UsageCounters::stage_invalidation(batch);
+  const Bytes journal_prefix = make_storage_key(KeySpace::kChangeJournal);  // A start loads it within its own bound.
+  batch.erase_range(journal_prefix, get_prefix_end(journal_prefix));
+  expect_ok(cluster_->get_node_disk(0).apply_batch(batch));
+  restart_node(0);
+  run_for(3s);
+  expect_whole();
+  EXPECT_EQ(list_counters(), counters);
+}
+
 TEST_F(EventLoopWorkTest, ScrubsAuditsAndSweepsReadNoUncachedRecordOrShardEntry) {
   start_with_objects();
   restart_uncached();
@@ -89,6 +116,48 @@ TEST_F(EventLoopWorkTest, ScrubsAuditsAndSweepsReadNoUncachedRecordOrShardEntry)
     EXPECT_FALSE(cluster_->get_node(0).get_stats().value().is_scrubbing);
   };
   EXPECT_LT(count_blocking_reads(run_sweep), kObjectCount / 10);
+}
+
+TEST_F(EventLoopWorkTest, OverwritesAndTheirCollectionReadNoUncachedShardEntry) {
+  config_.node.collection_delay = 2s;
+  start_with_objects();
+  const auto overwrite_keys = [&] {
+    write_all_keys();
+    run_for(3s);
+  };
+  EXPECT_LT(count_blocking_reads(overwrite_keys), kKeyCount / 10);
+}
+
+TEST_F(EventLoopWorkTest, ThePurgeOfTombstonesReadsNoUncachedRecord) {
+  config_.controller.write_timeout = 20s;
+  config_.node.sweep_interval = 20s;
+  config_.node.collection_delay = 2s;
+  start_with_objects();
+  for (std::uint32_t key = 0; key < kKeyCount; ++key) expect_ok(client_->delete_key(key));
+  restart_uncached();
+  const auto count_tombstones = [&] {
+    return std::ranges::count(cluster_->get_node_disk(0).get_entries(), static_cast<char>(KeySpace::kTombstoneQueue),
+                              [](const auto& entry) { return entry.first[0]; });
+  };
+  ASSERT_GE(count_tombstones(), kKeyCount);
+  EXPECT_LT(count_blocking_reads([&] { run_for(3min); }), kKeyCount / 10);
+  EXPECT_LT(count_tombstones(), kKeyCount / 10);
+}
+
+TEST_F(EventLoopWorkTest, TheSourceOfAMergeReadsNoUncachedRecord) {
+  start_with_objects();
+  kill_node(1);
+  write_all_keys();
+  kill_node(0);
+  restart_node(0);
+  run_for(3s);
+  const auto restart_member = [&] {
+    restart_node(1);
+    run_for(3s);
+    expect_ok(cluster_->wait_until_settled(1min));
+  };
+  // A few records were still in the node's own cache at the eviction, and leave it during a request.
+  EXPECT_LT(count_blocking_reads(restart_member), kKeyCount / 4);
 }
 
 TEST_F(EventLoopWorkTest, ListingsReadNoUncachedKey) {
@@ -118,6 +187,21 @@ TEST_F(EventLoopWorkTest, AFloodOfListingsDelaysNoOtherRequestAndIsRefusedInTime
   EXPECT_TRUE(is_busy(listings_.back().status()));
   EXPECT_GT(listings_[100].value(), ListingWindow::kTargetWait);
   EXPECT_EQ(fetch_map().epoch, epoch);
+}
+
+using KnownIssueEventLoopWork = EventLoopWorkTest;
+
+TEST_F(KnownIssueEventLoopWork, ALookupThatVerifiesItsShardReadsNoUncachedEntry) {
+  start_with_objects();
+  const ClusterMap map = fetch_map();
+  const std::uint64_t blocking_read_count = count_blocking_reads([&] {
+    for (int index = 0; index < 10; ++index) {
+      const Bytes key = make_tenant_key(tenant_, fmt::format("x0/{}", index));
+      const Epoch group_epoch = map.get_group_epoch(KeyLocation(key, map.groups.size()).get_group());
+      expect_ok(call_node(0, ReadRecord{.key = key, .group_epoch = group_epoch, .verify = true}).status());
+    }
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(blocking_read_count, 0), "blocking_read_count");
 }
 
 TEST(ListingWindowTest, ShrinksWhileListingsWaitAtTheNodesAndGrowsOnlyWhileItIsUsed) {

@@ -206,6 +206,30 @@ TEST_F(DiskVolumeTest, NodeStartsWithoutAHungVolumeLongBeforeItWouldBeOut) {
   EXPECT_TRUE(node.up && !node.disks[0].failed && node.disks[1].failed);
 }
 
+TEST_F(DiskVolumeTest, VolumeThatHungAtTheStartRejoinsOnceItAnswers) {
+  start_cluster();
+  get_directory(1).next_write_delay = 20s;
+  restart_node(0);
+  run_for(15s);
+  EXPECT_TRUE(fetch_map().nodes[0].disks[1].failed);
+  run_for(10s);
+  EXPECT_FALSE(fetch_map().nodes[0].disks[1].failed);
+  expect_whole();
+}
+
+TEST_F(DiskVolumeTest, VolumeThatHangsInEveryRecoveryRestartsItsNodeOnce) {
+  start_cluster();
+  get_directory(1).read_error = absl::DataLossError("Input/output error");
+  get_directory(1).read_error_suffix = ".shards";
+  get_directory(1).read_error_delay = 12s;
+  restart_node(0);
+  run_for(30s);
+  const NodeInfo node = fetch_map().nodes[0];
+  EXPECT_TRUE(node.up && node.disks[1].failed);
+  run_for(60s);
+  EXPECT_EQ(fetch_map().nodes[0].boot_epoch, node.boot_epoch);
+}
+
 TEST_F(DiskVolumeTest, NodeStartsWithoutAVolumeWhoseReadsFailSlowly) {
   start_cluster();
   for (int round = 0; round < 10; ++round) write_all_keys();
