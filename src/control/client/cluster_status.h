@@ -25,6 +25,7 @@ inline constexpr std::string_view kCpuTime = "cpu_time";    // Of gateways or of
 inline constexpr std::string_view kNetwork = "network";     // Between gateways and nodes.
 inline constexpr std::string_view kFilledDisks = "filled_disks";       // The time of the disks that hold the data.
 inline constexpr std::string_view kReconstruction = "reconstruction";  // The disk time that decoded ranges leave.
+inline constexpr std::string_view kBusiestDisks = "busiest_disks";     // Those with the most slots for their speed.
 
 struct SlowDisk {
   DiskId disk;
