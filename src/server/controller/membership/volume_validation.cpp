@@ -73,6 +73,17 @@ bool is_rolled_back_store(const ClusterMap& map, const ReportTable& reports, con
                                             (write_count && *write_count < reports.get_write_count(identity.id)));
 }
 
+void record_lost_store(MapEditor& editor, const ReportTable& reports, NodeId id) {
+  const NodeInfo& node = editor.get_map().nodes[id];
+  const std::uint64_t write_count = reports.get_write_count(id);
+  if (!editor.get_map().is_upgrade_finalized() || write_count == 0 ||
+      (node.lost_process_id == node.process_id && node.lost_write_count >= write_count))
+    return;
+  NodeInfo& edited_node = editor.edit_node(id);
+  edited_node.lost_process_id = edited_node.process_id;
+  edited_node.lost_write_count = write_count;
+}
+
 Status check_store(const ClusterMap& map, const ReportTable& reports, const control::Heartbeat& heartbeat,
                    std::set<NodeId> swapped_nodes) {
   const NodeId id = heartbeat.identity.id;
