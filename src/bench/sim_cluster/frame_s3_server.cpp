@@ -30,7 +30,7 @@ class FrameConnection final : public http::Exchange {
 
   void set_cpu_account(TenantId account) override { tenant_ = account; }
 
-  Status set_tenant(TenantId tenant) override {
+  Status set_tenant(TenantId tenant, std::size_t /*class_index*/) override {
     tenant_ = tenant;
     return absl::OkStatus();
   }

@@ -78,9 +78,9 @@ class ClientConnection final : public Exchange {
 
   void set_cpu_account(TenantId account) override { stream_.set_tenant(account); }
 
-  Status set_tenant(TenantId tenant) override {
+  Status set_tenant(TenantId tenant, std::size_t class_index) override {
     stream_.set_tenant(tenant);
-    return state_.entry.set_active(tenant);
+    return state_.entry.set_active(make_budget_account(tenant, class_index));
   }
 
   void start_interim_responses() override {

@@ -68,7 +68,7 @@ class Exchange {
 
   // Call once the request has proved the key of `tenant`, whose shares the connection then uses. Fails as busy if the
   // tenant has its whole share of the connections.
-  virtual Status set_tenant(TenantId /*tenant*/) { return absl::OkStatus(); }
+  virtual Status set_tenant(TenantId /*tenant*/, std::size_t /*class_index*/) { return absl::OkStatus(); }
 
   // After `set_tenant`: charges the connection's CPU time to `account` instead of the tenant.
   virtual void set_cpu_account(TenantId /*account*/) {}

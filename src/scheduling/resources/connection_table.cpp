@@ -21,11 +21,11 @@ ConnectionTable::Entry::~Entry() {
   if (!grant_) table_.remove_idle_entry(*this);
 }
 
-Status ConnectionTable::Entry::set_active(TenantId tenant) {
+Status ConnectionTable::Entry::set_active(BudgetAccount account) {
   if (grant_) return absl::OkStatus();
-  Result<TenantBudget::Grant> grant = table_.active_budget_.acquire_grant_or_refuse(tenant, 1);
+  Result<TenantBudget::Grant> grant = table_.active_budget_.acquire_grant_or_refuse(account, 1);
   table_.remove_idle_entry(*this);
-  tenant_ = tenant;
+  tenant_ = get_budget_tenant(account);
   if (!grant.ok()) {
     table_.add_idle_entry(*this);
     return grant.status();

@@ -21,7 +21,7 @@ class ConnectionTable {
     ~Entry();
 
     // Fails as busy if the tenant has its whole share. Does nothing if the connection is active already.
-    Status set_active(TenantId tenant);
+    Status set_active(BudgetAccount account);
     void set_idle();
 
    private:

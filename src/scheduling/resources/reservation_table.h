@@ -3,11 +3,21 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cmath>
+#include <cstddef>
 #include <cstdint>
 
 #include "base/types.h"
 
 namespace tierq {
+
+// A tenant's id, or one of its traffic classes.
+using BudgetAccount = std::uint64_t;
+
+constexpr BudgetAccount make_budget_account(TenantId tenant, std::size_t class_index) {
+  return tenant | (BudgetAccount{class_index + 1} << 32U);
+}
+
+constexpr TenantId get_budget_tenant(BudgetAccount account) { return static_cast<TenantId>(account); }
 
 // The tenants' reserved rates, by which a gateway divides the protected part of each `TenantBudget`.
 class ReservationTable {
@@ -30,6 +40,20 @@ class ReservationTable {
     return entry == reservations_.end() ? 0 : entry->second;
   }
 
+  // `rate` is the class's part of its tenant's reservation. Zero removes the class.
+  void set_class_rate(BudgetAccount account, double rate) {
+    if (rate > 0) {
+      class_rates_[account] = rate;
+    } else {
+      class_rates_.erase(account);
+    }
+  }
+
+  [[nodiscard]] double get_class_rate(BudgetAccount account) const {
+    const auto entry = class_rates_.find(account);
+    return entry == class_rates_.end() ? 0 : entry->second;
+  }
+
   [[nodiscard]] double get_total() const { return total_; }
 
   // Changes with each call of `set_reservation`.
@@ -37,6 +61,7 @@ class ReservationTable {
 
  private:
   absl::flat_hash_map<TenantId, double> reservations_;
+  absl::flat_hash_map<BudgetAccount, double> class_rates_;
   double total_ = 0;
   std::uint64_t version_ = 0;
 };

@@ -22,52 +22,58 @@ constexpr Duration kMaxCancellationMargin = 250ms;
 
 TenantBudget::Grant& TenantBudget::Grant::operator=(Grant&& other) noexcept {
   std::swap(budget_, other.budget_);
-  std::swap(tenant_, other.tenant_);
+  std::swap(account_, other.account_);
   std::swap(amount_, other.amount_);
   return *this;
 }
 
 TenantBudget::Grant::~Grant() {
-  if (budget_ != nullptr) budget_->release_amount(tenant_, amount_);
+  if (budget_ != nullptr) budget_->release_amount(account_, amount_);
 }
 
-std::uint64_t TenantBudget::get_held_amount(TenantId tenant) const {
-  const auto entry = held_amounts_.find(tenant);
+std::uint64_t TenantBudget::get_held_amount(BudgetAccount account) const {
+  const auto entry = held_amounts_.find(account);
   return entry == held_amounts_.end() ? 0 : entry->second;
 }
 
-void TenantBudget::set_held_amount(TenantId tenant, std::uint64_t amount) {
-  const std::uint64_t previous_amount = get_held_amount(tenant);
-  const std::uint64_t guaranteed_amount = get_guaranteed_amount(tenant);
+void TenantBudget::set_held_amount(BudgetAccount account, std::uint64_t amount) {
+  const std::uint64_t previous_amount = get_held_amount(account);
+  const std::uint64_t guaranteed_amount = get_guaranteed_amount(account);
   used_amount_ += amount - previous_amount;
   used_guarantee_ += std::min(amount, guaranteed_amount) - std::min(previous_amount, guaranteed_amount);
   if (amount > 0) {
-    held_amounts_[tenant] = amount;
+    held_amounts_[account] = amount;
   } else {
-    held_amounts_.erase(tenant);
+    held_amounts_.erase(account);
   }
 }
 
-std::uint64_t TenantBudget::get_guaranteed_amount(TenantId tenant) const {
-  if (!has_reservations()) return 0;
+std::uint64_t TenantBudget::get_guaranteed_amount(BudgetAccount account) const {
+  const TenantId tenant = get_budget_tenant(account);
+  if (!has_reservations() || account != tenant) return 0;
   const std::uint64_t total_amount = config_.capacity / kGuaranteeDivisor;
   return static_cast<std::uint64_t>(static_cast<double>(total_amount) * config_.reservations->get_reservation(tenant) /
                                     config_.reservations->get_total());
 }
 
-// The free amount that is kept for other tenants than `tenant`.
-std::uint64_t TenantBudget::get_protected_amount(TenantId tenant) {
-  if (!has_reservations()) return 0;
+// Requires `has_reservations()`.
+std::uint64_t TenantBudget::get_unused_guarantee() {
   if (const std::uint64_t version = config_.reservations->get_version();
       std::exchange(reservation_version_, version) != version) {
     used_guarantee_ = 0;
     for (const auto& [holder, amount] : held_amounts_)
       used_guarantee_ += std::min(amount, get_guaranteed_amount(holder));
   }
+  return (config_.capacity / kGuaranteeDivisor) - used_guarantee_;
+}
+
+// The free amount that is kept for other tenants than `tenant`.
+std::uint64_t TenantBudget::get_protected_amount(TenantId tenant) {
+  if (!has_reservations()) return 0;
   const std::uint64_t held_amount = get_held_amount(tenant);
   const std::uint64_t own_amount = std::max(get_guaranteed_amount(tenant), held_amount) - held_amount;
   const bool is_first_grant = held_amount == 0 && config_.reservations->get_reservation(tenant) > 0;
-  return (config_.capacity / kGuaranteeDivisor) - used_guarantee_ - own_amount +
+  return get_unused_guarantee() - own_amount +
          (is_first_grant ? 0 : config_.capacity / kFirstGrantDivisor);
 }
 
@@ -82,45 +88,60 @@ bool TenantBudget::can_grant(TenantId tenant, std::uint64_t amount) {
          held_amount <= guaranteed_amount + (kHeldPerFreeAmount * (free_amount - required_amount));
 }
 
-TenantBudget::Grant TenantBudget::make_grant(TenantId tenant, std::uint64_t amount) {
-  set_held_amount(tenant, get_held_amount(tenant) + amount);
+bool TenantBudget::can_grant_to_class(BudgetAccount account, std::uint64_t amount) {
+  const double rate = has_reservations() ? config_.reservations->get_class_rate(account) : 0;
+  if (rate == 0 || amount + get_unused_guarantee() > config_.capacity - used_amount_) return false;
+  const std::uint64_t total_amount = config_.capacity / kFirstGrantDivisor;
+  const std::uint64_t held_amount = get_held_amount(account);
+  return held_amount == 0 || static_cast<double>(held_amount + amount) <=
+                                 static_cast<double>(total_amount) * rate / config_.reservations->get_total();
+}
+
+std::optional<BudgetAccount> TenantBudget::select_holder(BudgetAccount account, std::uint64_t amount) {
+  if (const TenantId tenant = get_budget_tenant(account); can_grant(tenant, amount)) return tenant;
+  return can_grant_to_class(account, amount) ? std::optional(account) : std::nullopt;
+}
+
+TenantBudget::Grant TenantBudget::make_grant(BudgetAccount account, std::uint64_t amount) {
+  set_held_amount(account, get_held_amount(account) + amount);
   Grant grant;
   grant.budget_ = this;
-  grant.tenant_ = tenant;
+  grant.account_ = account;
   grant.amount_ = amount;
   return grant;
 }
 
-TenantBudget::Grant TenantBudget::try_acquire_grant(TenantId tenant, std::uint64_t amount) {
-  const auto queue = std::ranges::find(queues_, tenant, &Queue::tenant);
-  const bool is_waiting = queue != queues_.end() && !queue->waiters.empty();
-  return !is_waiting && can_grant(tenant, amount) ? make_grant(tenant, amount) : Grant();
+TenantBudget::Grant TenantBudget::try_acquire_grant(BudgetAccount account, std::uint64_t amount) {
+  const auto queue = std::ranges::find(queues_, account, &Queue::account);
+  if (queue != queues_.end() && !queue->waiters.empty()) return {};
+  const std::optional<BudgetAccount> holder = select_holder(account, amount);
+  return holder ? make_grant(*holder, amount) : Grant();
 }
 
-TenantBudget::Grant TenantBudget::try_acquire_optional_grant(TenantId tenant, std::uint64_t amount, bool is_reserved) {
-  const bool is_plentiful =
-      (get_held_amount(tenant) + amount) * (is_reserved ? 1 : kFreePerOptionalAmount) < config_.capacity - used_amount_;
-  return is_plentiful ? try_acquire_grant(tenant, amount) : Grant();
+TenantBudget::Grant TenantBudget::try_acquire_optional_grant(BudgetAccount account, std::uint64_t amount, bool is_reserved) {
+  const TenantId tenant = get_budget_tenant(account);
+  const bool is_plentiful = (get_held_amount(tenant) + amount) * (is_reserved ? 1 : kFreePerOptionalAmount) < config_.capacity - used_amount_;
+  return is_plentiful && can_grant(tenant, amount) ? try_acquire_grant(account, amount) : Grant();
 }
 
-Result<TenantBudget::Grant> TenantBudget::acquire_grant_or_refuse(TenantId tenant, std::uint64_t amount) {
-  if (Grant grant = try_acquire_grant(tenant, amount)) return grant;
+Result<TenantBudget::Grant> TenantBudget::acquire_grant_or_refuse(BudgetAccount account, std::uint64_t amount) {
+  if (Grant grant = try_acquire_grant(account, amount)) return grant;
   Status status = make_shortage_status(config_.resource);
-  if (listener_) listener_(tenant, config_.resource, get_retry_delay(status));
+  if (listener_) listener_(get_budget_tenant(account), config_.resource, get_retry_delay(status));
   return status;
 }
 
-Task<Result<TenantBudget::Grant>> TenantBudget::acquire_grant(TenantId tenant, std::uint64_t amount, TimePoint deadline,
+Task<Result<TenantBudget::Grant>> TenantBudget::acquire_grant(BudgetAccount account, std::uint64_t amount, TimePoint deadline,
                                                               bool is_new_request) {
-  if (Grant grant = try_acquire_grant(tenant, amount)) co_return grant;
+  if (Grant grant = try_acquire_grant(account, amount)) co_return grant;
   Waiter waiter{{}, amount, Signal(runtime_), {}, runtime_.now(), is_new_request};
-  auto queue = std::ranges::find(queues_, tenant, &Queue::tenant);
-  if (queue == queues_.end()) queue = queues_.insert(queue, Queue{tenant});
+  auto queue = std::ranges::find(queues_, account, &Queue::account);
+  if (queue == queues_.end()) queue = queues_.insert(queue, Queue{account});
   if (queue->waiters.empty()) queue->report_time = runtime_.now();
   queue->waiters.push_back(waiter);
   const absl::Cleanup record_failure = [&] {
     if (!waiter.is_linked() || !is_new_request) return;
-    Queue& own_queue = *std::ranges::find(queues_, tenant, &Queue::tenant);
+    Queue& own_queue = *std::ranges::find(queues_, account, &Queue::account);
     own_queue.failure_time = runtime_.now();
     own_queue.failed_wait = runtime_.now() - waiter.start_time;
     // `select_waiter` multiplies `failed_wait` by 5/4.
@@ -133,7 +154,7 @@ Task<Result<TenantBudget::Grant>> TenantBudget::acquire_grant(TenantId tenant, s
   while (!waiter.grant) {
     if (runtime_.now() >= deadline) co_return make_shortage_status(config_.resource);
     co_await waiter.signal.wait_until(std::min(deadline, runtime_.get_next_tick(kReportInterval)));
-    if (!waiter.grant) report_wait(*std::ranges::find(queues_, tenant, &Queue::tenant));
+    if (!waiter.grant) report_wait(*std::ranges::find(queues_, account, &Queue::account));
   }
   co_return std::move(waiter.grant);
 }
@@ -148,22 +169,25 @@ TenantBudget::Waiter& TenantBudget::select_waiter(Queue& queue) const {
 
 void TenantBudget::report_wait(Queue& queue) {
   const TimePoint now = runtime_.now();
-  if (listener_) listener_(queue.tenant, config_.resource, now - std::exchange(queue.report_time, now));
+  if (listener_) listener_(get_budget_tenant(queue.account), config_.resource, now - std::exchange(queue.report_time, now));
 }
 
-void TenantBudget::release_amount(TenantId tenant, std::uint64_t amount) {
-  set_held_amount(tenant, get_held_amount(tenant) - amount);
+void TenantBudget::release_amount(BudgetAccount account, std::uint64_t amount) {
+  set_held_amount(account, get_held_amount(account) - amount);
   while (true) {
     std::erase_if(queues_, [](const Queue& queue) { return queue.waiters.empty(); });
     auto next = queues_.end();
+    BudgetAccount next_holder = kAnonymousTenant;
     for (auto queue = queues_.begin(); queue != queues_.end(); ++queue) {
-      if (!can_grant(queue->tenant, select_waiter(*queue).amount)) continue;
-      if (next == queues_.end() || get_held_amount(queue->tenant) < get_held_amount(next->tenant)) next = queue;
+      const std::optional<BudgetAccount> holder = select_holder(queue->account, select_waiter(*queue).amount);
+      if (!holder || (next != queues_.end() && get_held_amount(*holder) >= get_held_amount(next_holder))) continue;
+      next = queue;
+      next_holder = *holder;
     }
     if (next == queues_.end()) return;
     Waiter& waiter = select_waiter(*next);
     waiter.unlink();
-    waiter.grant = make_grant(next->tenant, waiter.amount);
+    waiter.grant = make_grant(next_holder, waiter.amount);
     waiter.signal.notify();
     report_wait(*next);
     std::rotate(next, next + 1, queues_.end());

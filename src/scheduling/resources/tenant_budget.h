@@ -4,6 +4,7 @@
 
 #include <boost/intrusive/list.hpp>
 #include <limits>
+#include <optional>
 
 #include "runtime/signal.h"
 #include "scheduling/resources/reservation_table.h"
@@ -18,6 +19,9 @@ namespace tierq {
 // That convergence needs releases, and a slow client holds its grant for hours. So while any tenant has a reservation,
 // two parts do not count as free. A quarter of the capacity is guaranteed to those tenants, in proportion to their
 // reservations. An eighth is for the first grant of each, since a small tenant's guarantee is less than one grant.
+//
+// Each traffic class has its own queue, and its grants count for its tenant. A class whose tenant can get no more may
+// use that eighth too: for one grant, or in proportion to its reserved rate.
 class TenantBudget {
  public:
   // Returns its amount when it is destroyed. Must not outlive the budget.
@@ -35,7 +39,7 @@ class TenantBudget {
     friend class TenantBudget;
 
     TenantBudget* budget_ = nullptr;
-    TenantId tenant_ = kAnonymousTenant;
+    BudgetAccount account_ = kAnonymousTenant;
     std::uint64_t amount_ = 0;
   };
 
@@ -50,18 +54,18 @@ class TenantBudget {
       : runtime_(runtime), config_(config), listener_(std::move(listener)) {}
 
   // Returns an empty grant if the tenant would have to wait.
-  Grant try_acquire_grant(TenantId tenant, std::uint64_t amount);
+  Grant try_acquire_grant(BudgetAccount account, std::uint64_t amount);
 
   // For what only speeds a request up. It succeeds while the tenant holds less than a quarter of what is free, or, if
   // its reservation needs that speed, less than what is free.
-  Grant try_acquire_optional_grant(TenantId tenant, std::uint64_t amount, bool is_reserved = false);
+  Grant try_acquire_optional_grant(BudgetAccount account, std::uint64_t amount, bool is_reserved = false);
 
   // Fails as busy instead of waiting.
-  Result<Grant> acquire_grant_or_refuse(TenantId tenant, std::uint64_t amount);
+  Result<Grant> acquire_grant_or_refuse(BudgetAccount account, std::uint64_t amount);
 
   // Fails as busy at `deadline`. A tenant's requests are served in order, and the smallest holder first.
   // While waits with `is_new_request` expire or are cancelled, the newest goes first: the oldest could not finish.
-  Task<Result<Grant>> acquire_grant(TenantId tenant, std::uint64_t amount, TimePoint deadline,
+  Task<Result<Grant>> acquire_grant(BudgetAccount account, std::uint64_t amount, TimePoint deadline,
                                     bool is_new_request = false);
 
   [[nodiscard]] std::uint64_t get_used_amount() const { return used_amount_; }
@@ -80,23 +84,28 @@ class TenantBudget {
   };
 
   struct Queue {
-    TenantId tenant;
+    BudgetAccount account;
     TimePoint report_time;
     List<Waiter> waiters;
     TimePoint failure_time = TimePoint::min();  // When a new request last left without a grant.
     Duration failed_wait{};                     // How long it had waited.
   };
 
-  [[nodiscard]] std::uint64_t get_held_amount(TenantId tenant) const;
-  void set_held_amount(TenantId tenant, std::uint64_t amount);
+  [[nodiscard]] std::uint64_t get_held_amount(BudgetAccount account) const;
+  void set_held_amount(BudgetAccount account, std::uint64_t amount);
   [[nodiscard]] bool has_reservations() const {
     return config_.reservations != nullptr && config_.reservations->get_total() > 0;
   }
-  [[nodiscard]] std::uint64_t get_guaranteed_amount(TenantId tenant) const;
+  [[nodiscard]] std::uint64_t get_guaranteed_amount(BudgetAccount account) const;
+  std::uint64_t get_unused_guarantee();
   std::uint64_t get_protected_amount(TenantId tenant);
   bool can_grant(TenantId tenant, std::uint64_t amount);
-  Grant make_grant(TenantId tenant, std::uint64_t amount);
-  void release_amount(TenantId tenant, std::uint64_t amount);
+  bool can_grant_to_class(BudgetAccount account, std::uint64_t amount);
+
+  // Returns who would hold a grant that `account` asks for, or no value if it has to wait.
+  std::optional<BudgetAccount> select_holder(BudgetAccount account, std::uint64_t amount);
+  Grant make_grant(BudgetAccount account, std::uint64_t amount);
+  void release_amount(BudgetAccount account, std::uint64_t amount);
   Waiter& select_waiter(Queue& queue) const;
   void report_wait(Queue& queue);
 
@@ -106,7 +115,7 @@ class TenantBudget {
   std::uint64_t used_amount_ = 0;
   std::uint64_t used_guarantee_ = 0;       // The sum of what each tenant holds within its guarantee.
   std::uint64_t reservation_version_ = 0;  // For which `used_guarantee_` is valid.
-  absl::flat_hash_map<TenantId, std::uint64_t> held_amounts_;
+  absl::flat_hash_map<BudgetAccount, std::uint64_t> held_amounts_;
   std::vector<Queue> queues_;  // The one that was served longest ago comes first.
 };
 

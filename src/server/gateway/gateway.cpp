@@ -15,7 +15,7 @@ namespace tierq {
 namespace {
 
 // Each class gets its reservation, and an equal part of what the classes leave of the tenant's.
-void set_class_accounts(CpuScheduler& cpu, TenantId id, const TenantPolicy& policy) {
+void set_class_accounts(ResourceScheduler& resources, TenantId id, const TenantPolicy& policy) {
   const std::vector<TrafficClass> classes = policy.list_classes();
   double unassigned_rate = policy.reservation;
   double total_weight = 0;
@@ -26,15 +26,14 @@ void set_class_accounts(CpuScheduler& cpu, TenantId id, const TenantPolicy& poli
     unassigned_rate -= policy.resolve_class(traffic_class).reservation;
     total_weight += traffic_class.weight;
   }
-  for (ClassIndex index = 1; index <= kMaxClassCount; ++index) {
-    if (index >= classes.size() || classes[index].is_vacant()) {
-      cpu.remove_tenant(get_cpu_account(id, index));
-      continue;
-    }
-    const double reservation =
-        policy.resolve_class(classes[index]).reservation + (std::max(unassigned_rate, 0.0) / class_count);
-    cpu.set_tenant(get_cpu_account(id, index), policy.tier, std::min(reservation, policy.reservation),
-                   policy.weight * classes[index].weight / total_weight);
+  for (ClassIndex index = 0; index <= kMaxClassCount; ++index) {
+    const bool exists = index < classes.size() && !classes[index].is_vacant();
+    const double reservation = exists ? std::min(policy.resolve_class(classes[index]).reservation + (std::max(unassigned_rate, 0.0) / class_count), policy.reservation) : 0;
+    resources.reservations.set_class_rate(make_budget_account(id, index), class_count > 1 ? reservation : 0);
+    if (index == 0) continue;  // The default class uses the tenant's own CPU account.
+    const TenantId account = get_cpu_account(id, index);
+    exists ? resources.cpu.set_tenant(account, policy.tier, reservation, policy.weight * classes[index].weight / total_weight)
+           : resources.cpu.remove_tenant(account);
   }
 }
 
@@ -139,7 +138,7 @@ class ObjectGateway final : public Gateway {
     CpuScheduler& cpu = objects_.get_resources().cpu;
     tenant == nullptr ? cpu.remove_tenant(id)
                       : cpu.set_tenant(id, tenant->policy.tier, tenant->policy.reservation, tenant->policy.weight);
-    set_class_accounts(cpu, id, tenant == nullptr ? TenantPolicy() : tenant->policy);
+    set_class_accounts(objects_.get_resources(), id, tenant == nullptr ? TenantPolicy() : tenant->policy);
     if (Admission* admission = objects_.get_admission()) {
       admission->set_policy_version(tenants_.get_version());
       tenant == nullptr ? admission->remove_tenant(id) : admission->set_tenant(id, tenant->policy);

@@ -67,8 +67,8 @@ class TenantStore {
 
   void set_traffic_class(ClassIndex traffic_class) { traffic_class_ = traffic_class; }
 
-  // Charges the request's buffers to `account` instead of the tenant. It has no guaranteed part of the memory.
-  void set_buffer_account(TenantId account) { buffer_account_ = account; }
+  // Charges the request's buffers to `account` instead of the tenant.
+  void set_buffer_account(BudgetAccount account) { buffer_account_ = account; }
 
   // `wait` outlives this object and its readers and writers.
   void set_wait(RequestWait* wait) { wait_ = wait; }
@@ -221,7 +221,7 @@ class TenantStore {
   Runtime& runtime_;
   ObjectService& objects_;
   TenantId tenant_;
-  TenantId buffer_account_ = tenant_;
+  BudgetAccount buffer_account_ = tenant_;
   ClassIndex traffic_class_ = 0;
   RequestWait* wait_ = nullptr;
   RequestOptions options_;

@@ -39,7 +39,7 @@ class EchoHandler final : public Handler {
       if (field.name == "interim") exchange.start_interim_responses();
       if (field.name != "tenant") continue;
       exchange.enable_cancellation(/*allows_half_close=*/false);
-      if (!exchange.set_tenant(std::stoul(std::string(field.value))).ok()) text = "/busy";
+      if (!exchange.set_tenant(std::stoul(std::string(field.value)), 0).ok()) text = "/busy";
     }
     if (text == "/block" || text == "/commit") {
       const Cancellation::Guard guard(text == "/commit" ? exchange.get_cancellation() : nullptr);

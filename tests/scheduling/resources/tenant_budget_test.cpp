@@ -79,6 +79,22 @@ TEST_F(TenantBudgetTest, GuaranteesFollowAChangeOfTheReservations) {
   EXPECT_EQ(grants_[2].size(), 25);
 }
 
+TEST_F(TenantBudgetTest, AReservedClassGetsGrantsBesideItsTenantsOtherClasses) {
+  reservations_.set_reservation(1, 100);
+  reservations_.set_class_rate(make_budget_account(1, 0), 50);
+  const auto acquire_all = [&](BudgetAccount account) {
+    std::size_t count = 0;
+    for (; TenantBudget::Grant grant = budget_.try_acquire_grant(account, 1); ++count)
+      grants_[1].push_back(std::move(grant));
+    return count;
+  };
+  EXPECT_EQ(acquire_all(make_budget_account(1, 1)), 72);
+  // Further classes without a reservation add nothing to the tenant's share.
+  EXPECT_EQ(acquire_all(make_budget_account(1, 2)), 0);
+  for (TenantId tenant = 2; tenant < 50; ++tenant) request_units(tenant, 100);
+  EXPECT_EQ(acquire_all(make_budget_account(1, 0)), 6);
+}
+
 TEST_F(TenantBudgetTest, OptionalGrantsTakeAFifthAtMost) {
   while (TenantBudget::Grant grant = budget_.try_acquire_optional_grant(1, 1)) grants_[1].push_back(std::move(grant));
   EXPECT_EQ(budget_.get_used_amount(), 20);

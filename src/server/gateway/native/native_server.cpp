@@ -47,6 +47,10 @@ Result<EmptyReply> to_empty_reply(const Status& status) {
   return EmptyReply{};
 }
 
+BudgetAccount get_buffer_account(const RequestContext& context) {
+  return make_budget_account(context.tenant, context.traffic_class);
+}
+
 }  // namespace
 
 template <typename Request>
@@ -139,9 +143,9 @@ NativeSession& NativeServer::get_session(rpc::SessionId id) {
       .first->second;
 }
 
-Result<TenantBudget::Grant> NativeServer::acquire_buffer(TenantId tenant, std::uint64_t data_size) {
+Result<TenantBudget::Grant> NativeServer::acquire_buffer(BudgetAccount account, std::uint64_t data_size) {
   if (data_size <= kMaxUnbudgetedSize) return TenantBudget::Grant();
-  return objects_.get_resources().buffers.acquire_grant_or_refuse(tenant, get_buffer_size(data_size));
+  return objects_.get_resources().buffers.acquire_grant_or_refuse(account, get_buffer_size(data_size));
 }
 
 Result<RequestContext> NativeServer::accept_header(NativeSession& session, native::RequestHeader& header,
@@ -185,15 +189,14 @@ Task<Result<native::GetReply>> NativeServer::execute_request(NativeSession& sess
   for (int open_count = 1;; ++open_count) {
     auto reader = co_await objects_.open_object(context, request.header.key);
     if (!reader.ok()) co_return reader.status();
-    const auto buffer = acquire_buffer(context.tenant, (*reader)->get_record().get_object_layout().get_stripe_size(0));
+    const auto buffer = acquire_buffer(get_buffer_account(context), (*reader)->get_record().get_object_layout().get_stripe_size(0));
     if (!buffer.ok()) co_return buffer.status();
     Result<Bytes> data = co_await (*reader)->read_stripe(0, context.deadline);
     if (absl::IsAborted(data.status()) && open_count < kMaxOpenCount) continue;
     if (!data.ok()) co_return data.status();
     native::GetReply reply{.layout = (*reader)->get_record().get_object_layout(), .data = std::move(*data)};
     if (reply.layout.get_stripe_count() > 1) {
-      const auto stream_id = session.add_stream({.tenant = context.tenant,
-                                                 .deadline = context.deadline,
+      const auto stream_id = session.add_stream({.tenant = context.tenant, .buffer_account = get_buffer_account(context), .deadline = context.deadline,
                                                  .layout = reply.layout,
                                                  .reader = std::move(*reader)});
       if (!stream_id.ok()) co_return stream_id.status();
@@ -213,7 +216,7 @@ Task<Result<native::StripeData>> NativeServer::execute_request(NativeSession& se
   }
   Result<TenantBudget::Grant> buffer = TenantBudget::Grant();
   if (const std::uint64_t size = stream->layout.get_stripe_size(request.stripe); size > kMaxUnbudgetedSize) {
-    buffer = co_await objects_.get_resources().buffers.acquire_grant(stream->tenant, get_buffer_size(size),
+    buffer = co_await objects_.get_resources().buffers.acquire_grant(stream->buffer_account, get_buffer_size(size),
                                                                      stream->deadline);
   }
   if (!buffer.ok()) co_return buffer.status();
@@ -227,7 +230,7 @@ Task<Result<native::PutReply>> NativeServer::execute_request(NativeSession& sess
   Status status = check_layout(request.layout, test_mode_);
   if (status.ok()) status = check_stripe_size(request.layout, 0, request.data);
   if (!status.ok()) co_return status;
-  const auto buffer = acquire_buffer(context.tenant, request.data.size());
+  const auto buffer = acquire_buffer(get_buffer_account(context), request.data.size());
   if (!buffer.ok()) co_return buffer.status();
   ReplyHold reply_hold;
   if (request.layout.get_stripe_count() == 1) context.reply_hold = &reply_hold;
@@ -242,7 +245,7 @@ Task<Result<native::PutReply>> NativeServer::execute_request(NativeSession& sess
     co_return native::PutReply{};
   }
   const auto stream_id = session.add_stream(
-      {.tenant = context.tenant, .deadline = context.deadline, .layout = request.layout, .writer = std::move(*writer)});
+      {.tenant = context.tenant, .buffer_account = get_buffer_account(context), .deadline = context.deadline, .layout = request.layout, .writer = std::move(*writer)});
   if (!stream_id.ok()) co_return stream_id.status();
   co_return native::PutReply{*stream_id};
 }
@@ -259,7 +262,7 @@ Task<Result<EmptyReply>> NativeServer::execute_request(NativeSession& session, n
   }
   Status status = check_stripe_size(stream->layout, request.stripe, request.data);
   if (!status.ok()) co_return status;
-  const auto buffer = acquire_buffer(stream->tenant, request.data.size());
+  const auto buffer = acquire_buffer(stream->buffer_account, request.data.size());
   if (!buffer.ok()) co_return buffer.status();
   stream->window[request.stripe] = false;
   status = co_await stream->writer->write_stripe(request.stripe, std::move(request.data), stream->deadline);

@@ -37,7 +37,7 @@ class NativeServer {
   NativeSession& get_session(rpc::SessionId id);
 
   // For `data_size` bytes of an object. Fails as busy.
-  Result<TenantBudget::Grant> acquire_buffer(TenantId tenant, std::uint64_t data_size);
+  Result<TenantBudget::Grant> acquire_buffer(BudgetAccount account, std::uint64_t data_size);
 
   // Authenticates and validates `header`, and prefixes its key. Fails as busy if the tenant's queue is full.
   Result<RequestContext> accept_header(NativeSession& session, native::RequestHeader& header, bool is_read) const;

@@ -16,6 +16,7 @@ namespace tierq {
 // An open object of several stripes. It has either a reader or a writer.
 struct NativeStream {
   TenantId tenant = 0;
+  BudgetAccount buffer_account = 0;
   TimePoint deadline;
   Layout layout;
   std::unique_ptr<ObjectReader> reader;

@@ -156,6 +156,10 @@ Task<Result<std::unique_ptr<ObjectReader>>> ObjectStore::open_object(RequestCont
 Task<Result<Record>> ObjectStore::head_object(RequestContext context, Bytes key) {
   const Result<Requester> requester = accept_request(context, key);
   if (!requester.ok()) co_return requester.status();
+  if (pipeline_->quorum_gate.must_wait(key, kReadQuorum)) {
+    const Status status = co_await pipeline_->quorum_gate.wait_for_quorum(key, kReadQuorum, context.deadline);
+    if (!status.ok()) co_return status;
+  }
   auto ticket = co_await pipeline_->admit_metadata_request(*requester);
   if (!ticket.ok()) co_return ticket.status();
   auto outcome = co_await stripes_->get_lookups().look_up_key(key, {.deadline = context.deadline});
@@ -231,6 +235,10 @@ Task<Status> ObjectStore::delete_object(RequestContext context, Bytes key) {
   context.read_intent = ReadIntent::kRecord;
   const Result<Requester> requester = accept_request(context, key);
   if (!requester.ok()) co_return requester.status();
+  if (pipeline_->quorum_gate.must_wait(key, kReadQuorum)) {
+    const Status status = co_await pipeline_->quorum_gate.wait_for_quorum(key, kReadQuorum, context.deadline);
+    if (!status.ok()) co_return status;
+  }
   auto ticket = co_await (context.is_charge_exempt ? pipeline_->admit_lookup(*requester)
                                                    : pipeline_->admit_metadata_request(*requester));
   if (!ticket.ok()) co_return ticket.status();

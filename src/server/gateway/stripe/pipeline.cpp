@@ -177,13 +177,13 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_continuation(const Request
 Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_write(const Requester& requester, RequestStep& step,
                                                             const Bytes& key) {
   while (true) {
-    if (quorum_gate.must_wait(key)) {
-      if (Status status = co_await quorum_gate.wait_for_quorum(key, step.deadline); !status.ok()) co_return status;
+    if (quorum_gate.must_wait(key, kCommitQuorum)) {
+      if (Status status = co_await quorum_gate.wait_for_quorum(key, kCommitQuorum, step.deadline); !status.ok()) co_return status;
     }
     auto ticket =
         co_await (step.is_continuation ? admit_continuation(requester, step) : admit_request(requester, step));
     // The quorum may have gone during the wait for admission. A ticket without I/O is refunded.
-    if (!ticket.ok() || !quorum_gate.must_wait(key)) co_return ticket;
+    if (!ticket.ok() || !quorum_gate.must_wait(key, kCommitQuorum)) co_return ticket;
   }
 }
 

@@ -7,16 +7,18 @@
 namespace tierq {
 
 // Holds writes back while too few members of their group answer for a commit. Such a write would use its tenant's
-// reservation and the disks' time, which the tenant's writes to the other groups need.
+// reservation and the disks' time, which the tenant's writes to the other groups need. Lookups without a read
+// quorum would do the same, and fill the window of admitted work.
 class QuorumGate {
  public:
   QuorumGate(MapClient& maps, const Admission& admission) : maps_(maps), admission_(admission) {}
 
-  // Whether a write of `key` has to wait. The waiting writes use only the space that the admission's queues leave.
-  [[nodiscard]] bool must_wait(std::string_view key) const;
+  // Whether a request for `key` has to wait. `quorum` is `kCommitQuorum` or `kReadQuorum`. The waiting requests use only
+  // the space that the admission's queues leave.
+  [[nodiscard]] bool must_wait(std::string_view key, std::size_t quorum) const;
 
-  // Waits while `must_wait(key)`. Fails as unavailable when a commit would stop retrying. `key` must outlive the task.
-  Task<Status> wait_for_quorum(std::string_view key, TimePoint deadline);
+  // Waits while `must_wait`. Fails as unavailable when the request would stop retrying. `key` must outlive the task.
+  Task<Status> wait_for_quorum(std::string_view key, std::size_t quorum, TimePoint deadline);
 
   [[nodiscard]] std::size_t get_waiting_count() const { return waiting_count_; }
 

@@ -53,6 +53,10 @@ void StripeStore::record_lookup(const Lookup& lookup) {
 }
 
 Task<Result<std::unique_ptr<StripeReader>>> StripeStore::open_stripe(Requester requester, Bytes key) {
+  if (pipeline_.quorum_gate.must_wait(key, kReadQuorum)) {
+    const Status status = co_await pipeline_.quorum_gate.wait_for_quorum(key, kReadQuorum, requester.context.deadline);
+    if (!status.ok()) co_return status;
+  }
   auto ticket = co_await pipeline_.admit_lookup(requester);
   if (!ticket.ok()) co_return ticket.status();
   const bool expects_stripe =

@@ -14,9 +14,9 @@ namespace tierq::s3 {
 class StripeWindow {
  public:
   // The window is never smaller than `reserved_size`, unless memory is short or the tenant is throttled.
-  StripeWindow(TenantBudget& buffers, TenantId tenant, std::size_t reserved_size)
+  StripeWindow(TenantBudget& buffers, BudgetAccount account, std::size_t reserved_size)
       : buffers_(buffers),
-        tenant_(tenant),
+        account_(account),
         size_limit_(std::max(reserved_size, kMaxStripesInFlight)),
         max_size_(std::max(reserved_size, kInitialStripesInFlight)) {}
 
@@ -28,7 +28,7 @@ class StripeWindow {
     if (stripe_size <= kMaxUnbudgetedSize) return max_size_;
     while (grants_.size() < max_size_) {
       TenantBudget::Grant grant =
-          buffers_.try_acquire_optional_grant(tenant_, get_buffer_size(stripe_size), size_limit_ > kMaxStripesInFlight);
+          buffers_.try_acquire_optional_grant(account_, get_buffer_size(stripe_size), size_limit_ > kMaxStripesInFlight);
       if (!grant) break;
       grants_.push_back(std::move(grant));
     }
@@ -39,7 +39,7 @@ class StripeWindow {
 
  private:
   TenantBudget& buffers_;
-  TenantId tenant_;
+  BudgetAccount account_;
   std::size_t size_limit_;
   std::size_t max_size_;
   std::vector<TenantBudget::Grant> grants_;

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "server/node/cluster_fixture.h"
 
 namespace tierq {
@@ -110,13 +108,12 @@ TEST_P(BlockedRequestTest, DeletesWithoutACommitQuorumDoNotStallReads) {
 
 INSTANTIATE_TEST_SUITE_P(GatewayIndex, BlockedRequestTest, testing::Values(0, 1));
 
-// This shows an open bug: EXPECT_NONFATAL_FAILURE surrounds the assertion of the promise.
-class KnownIssueBlockedRequest : public BlockedRequestTest {
+class BlockedLookupTest : public BlockedRequestTest {
  protected:
-  KnownIssueBlockedRequest() { config_.node_count = 11; }
+  BlockedLookupTest() { config_.node_count = 11; }
 };
 
-TEST_P(KnownIssueBlockedRequest, LookupsWithoutAQuorumDoNotStallReads) {
+TEST_P(BlockedLookupTest, LookupsWithoutAQuorumDoNotStallReads) {
   // Only six members of the group of key 0 stay up.
   const ClusterMap map = fetch_map();
   const KeyLocation location(make_tenant_key(tenant_, campaign::RegisterClient::get_key_name(0)), map.groups.size());
@@ -134,10 +131,10 @@ TEST_P(KnownIssueBlockedRequest, LookupsWithoutAQuorumDoNotStallReads) {
   Bytes blocked_key = "x";
   for (; has_quorum(blocked_key); blocked_key += 'x') ASSERT_LT(blocked_key.size(), 100);
   const RequestSender send_request = [this, blocked_key](const Bytes& /*key*/) { return get_object(blocked_key); };
-  EXPECT_NONFATAL_FAILURE(expect_low_read_latency(400, send_request), "max_latency");
+  expect_low_read_latency(400, send_request);
 }
 
-INSTANTIATE_TEST_SUITE_P(GatewayIndex, KnownIssueBlockedRequest, testing::Values(0));
+INSTANTIATE_TEST_SUITE_P(GatewayIndex, BlockedLookupTest, testing::Values(0));
 
 }  // namespace
 }  // namespace tierq

@@ -188,7 +188,7 @@ TEST_P(KnownIssueGatewayResource, ListingsOfFullPagesGetTheReservation) {
 }
 
 // As `SlowUploadsLeaveBufferMemoryToAReservedTenant`, with two classes of one tenant.
-TEST_P(KnownIssueGatewayResource, SlowUploadsLeaveBufferMemoryToAnotherClass) {
+TEST_P(GatewayResourceTest, SlowUploadsLeaveBufferMemoryToAnotherClass) {
   config_.gateway.buffer_memory = 48 * kMiB;
   start_cluster();
   Client& owner = add_client();
@@ -212,8 +212,7 @@ TEST_P(KnownIssueGatewayResource, SlowUploadsLeaveBufferMemoryToAnotherClass) {
                        .last_byte_delay = 18s});
   }
   run_for(1s);
-  const std::ptrdiff_t served_count = count_served_reads();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(served_count, 10), "served_count");
+  EXPECT_EQ(count_served_reads(), 10);
 }
 
 }  // namespace
