@@ -73,8 +73,7 @@ std::uint64_t TenantBudget::get_protected_amount(TenantId tenant) {
   const std::uint64_t held_amount = get_held_amount(tenant);
   const std::uint64_t own_amount = std::max(get_guaranteed_amount(tenant), held_amount) - held_amount;
   const bool is_first_grant = held_amount == 0 && config_.reservations->get_reservation(tenant) > 0;
-  return get_unused_guarantee() - own_amount +
-         (is_first_grant ? 0 : config_.capacity / kFirstGrantDivisor);
+  return get_unused_guarantee() - own_amount + (is_first_grant ? 0 : config_.capacity / kFirstGrantDivisor);
 }
 
 bool TenantBudget::can_grant(TenantId tenant, std::uint64_t amount) {
@@ -118,9 +117,11 @@ TenantBudget::Grant TenantBudget::try_acquire_grant(BudgetAccount account, std::
   return holder ? make_grant(*holder, amount) : Grant();
 }
 
-TenantBudget::Grant TenantBudget::try_acquire_optional_grant(BudgetAccount account, std::uint64_t amount, bool is_reserved) {
+TenantBudget::Grant TenantBudget::try_acquire_optional_grant(BudgetAccount account, std::uint64_t amount,
+                                                             bool is_reserved) {
   const TenantId tenant = get_budget_tenant(account);
-  const bool is_plentiful = (get_held_amount(tenant) + amount) * (is_reserved ? 1 : kFreePerOptionalAmount) < config_.capacity - used_amount_;
+  const bool is_plentiful =
+      (get_held_amount(tenant) + amount) * (is_reserved ? 1 : kFreePerOptionalAmount) < config_.capacity - used_amount_;
   return is_plentiful && can_grant(tenant, amount) ? try_acquire_grant(account, amount) : Grant();
 }
 
@@ -131,8 +132,8 @@ Result<TenantBudget::Grant> TenantBudget::acquire_grant_or_refuse(BudgetAccount 
   return status;
 }
 
-Task<Result<TenantBudget::Grant>> TenantBudget::acquire_grant(BudgetAccount account, std::uint64_t amount, TimePoint deadline,
-                                                              bool is_new_request) {
+Task<Result<TenantBudget::Grant>> TenantBudget::acquire_grant(BudgetAccount account, std::uint64_t amount,
+                                                              TimePoint deadline, bool is_new_request) {
   if (Grant grant = try_acquire_grant(account, amount)) co_return grant;
   Waiter waiter{{}, amount, Signal(runtime_), {}, runtime_.now(), is_new_request};
   auto queue = std::ranges::find(queues_, account, &Queue::account);
@@ -169,7 +170,8 @@ TenantBudget::Waiter& TenantBudget::select_waiter(Queue& queue) const {
 
 void TenantBudget::report_wait(Queue& queue) {
   const TimePoint now = runtime_.now();
-  if (listener_) listener_(get_budget_tenant(queue.account), config_.resource, now - std::exchange(queue.report_time, now));
+  if (listener_)
+    listener_(get_budget_tenant(queue.account), config_.resource, now - std::exchange(queue.report_time, now));
 }
 
 void TenantBudget::release_amount(BudgetAccount account, std::uint64_t amount) {

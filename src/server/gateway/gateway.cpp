@@ -28,11 +28,15 @@ void set_class_accounts(ResourceScheduler& resources, TenantId id, const TenantP
   }
   for (ClassIndex index = 0; index <= kMaxClassCount; ++index) {
     const bool exists = index < classes.size() && !classes[index].is_vacant();
-    const double reservation = exists ? std::min(policy.resolve_class(classes[index]).reservation + (std::max(unassigned_rate, 0.0) / class_count), policy.reservation) : 0;
+    const double reservation = exists ? std::min(policy.resolve_class(classes[index]).reservation +
+                                                     (std::max(unassigned_rate, 0.0) / class_count),
+                                                 policy.reservation)
+                                      : 0;
     resources.reservations.set_class_rate(make_budget_account(id, index), class_count > 1 ? reservation : 0);
     if (index == 0) continue;  // The default class uses the tenant's own CPU account.
     const TenantId account = get_cpu_account(id, index);
-    exists ? resources.cpu.set_tenant(account, policy.tier, reservation, policy.weight * classes[index].weight / total_weight)
+    exists ? resources.cpu.set_tenant(account, policy.tier, reservation,
+                                      policy.weight * classes[index].weight / total_weight)
            : resources.cpu.remove_tenant(account);
   }
 }

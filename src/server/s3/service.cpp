@@ -141,7 +141,8 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
   if (!has_turn) co_return make_shortage_status(Resource::kCpu);
   exchange.enable_cancellation(/*allows_half_close=*/is_anonymous);
   // An anonymous connection stays among those without a key, so it takes none of the tenant's.
-  if (Status status = is_anonymous ? absl::OkStatus() : exchange.set_tenant(identity->tenant, identity->traffic_class); !status.ok())
+  if (Status status = is_anonymous ? absl::OkStatus() : exchange.set_tenant(identity->tenant, identity->traffic_class);
+      !status.ok())
     co_return status;
   if (cpu_account != identity->tenant) exchange.set_cpu_account(cpu_account);
   if (Status status = check_expected_owner(*request, identity->tenant_name); !status.ok()) co_return status;
@@ -173,7 +174,8 @@ Task<Status> Service::run_operation(http::Exchange& exchange, ResponseHeartbeat&
   operation.store.set_options(*options);
   operation.store.set_traffic_class(identity->traffic_class);
   // Anyone can start downloads, which hold their buffers while they wait for the class's limit.
-  operation.store.set_buffer_account(is_anonymous ? cpu_account : make_budget_account(identity->tenant, identity->traffic_class));
+  operation.store.set_buffer_account(is_anonymous ? cpu_account
+                                                  : make_budget_account(identity->tenant, identity->traffic_class));
   operation.store.set_wait(&wait);
   operation.store.set_unconfirmed_keys(unconfirmed_keys);
   operation.store.set_reply_hold(&reply_hold);

@@ -84,8 +84,10 @@ TEST_F(TenantBudgetTest, AReservedClassGetsGrantsBesideItsTenantsOtherClasses) {
   reservations_.set_class_rate(make_budget_account(1, 0), 50);
   const auto acquire_all = [&](BudgetAccount account) {
     std::size_t count = 0;
-    for (; TenantBudget::Grant grant = budget_.try_acquire_grant(account, 1); ++count)
+    while (TenantBudget::Grant grant = budget_.try_acquire_grant(account, 1)) {
       grants_[1].push_back(std::move(grant));
+      ++count;
+    }
     return count;
   };
   EXPECT_EQ(acquire_all(make_budget_account(1, 1)), 72);

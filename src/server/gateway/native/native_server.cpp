@@ -189,14 +189,17 @@ Task<Result<native::GetReply>> NativeServer::execute_request(NativeSession& sess
   for (int open_count = 1;; ++open_count) {
     auto reader = co_await objects_.open_object(context, request.header.key);
     if (!reader.ok()) co_return reader.status();
-    const auto buffer = acquire_buffer(get_buffer_account(context), (*reader)->get_record().get_object_layout().get_stripe_size(0));
+    const auto buffer =
+        acquire_buffer(get_buffer_account(context), (*reader)->get_record().get_object_layout().get_stripe_size(0));
     if (!buffer.ok()) co_return buffer.status();
     Result<Bytes> data = co_await (*reader)->read_stripe(0, context.deadline);
     if (absl::IsAborted(data.status()) && open_count < kMaxOpenCount) continue;
     if (!data.ok()) co_return data.status();
     native::GetReply reply{.layout = (*reader)->get_record().get_object_layout(), .data = std::move(*data)};
     if (reply.layout.get_stripe_count() > 1) {
-      const auto stream_id = session.add_stream({.tenant = context.tenant, .buffer_account = get_buffer_account(context), .deadline = context.deadline,
+      const auto stream_id = session.add_stream({.tenant = context.tenant,
+                                                 .buffer_account = get_buffer_account(context),
+                                                 .deadline = context.deadline,
                                                  .layout = reply.layout,
                                                  .reader = std::move(*reader)});
       if (!stream_id.ok()) co_return stream_id.status();
@@ -244,8 +247,11 @@ Task<Result<native::PutReply>> NativeServer::execute_request(NativeSession& sess
     if (!status.ok()) co_return status;
     co_return native::PutReply{};
   }
-  const auto stream_id = session.add_stream(
-      {.tenant = context.tenant, .buffer_account = get_buffer_account(context), .deadline = context.deadline, .layout = request.layout, .writer = std::move(*writer)});
+  const auto stream_id = session.add_stream({.tenant = context.tenant,
+                                             .buffer_account = get_buffer_account(context),
+                                             .deadline = context.deadline,
+                                             .layout = request.layout,
+                                             .writer = std::move(*writer)});
   if (!stream_id.ok()) co_return stream_id.status();
   co_return native::PutReply{*stream_id};
 }

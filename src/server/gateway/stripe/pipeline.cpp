@@ -178,7 +178,8 @@ Task<Result<std::unique_ptr<Ticket>>> Pipeline::admit_write(const Requester& req
                                                             const Bytes& key) {
   while (true) {
     if (quorum_gate.must_wait(key, kCommitQuorum)) {
-      if (Status status = co_await quorum_gate.wait_for_quorum(key, kCommitQuorum, step.deadline); !status.ok()) co_return status;
+      if (Status status = co_await quorum_gate.wait_for_quorum(key, kCommitQuorum, step.deadline); !status.ok())
+        co_return status;
     }
     auto ticket =
         co_await (step.is_continuation ? admit_continuation(requester, step) : admit_request(requester, step));

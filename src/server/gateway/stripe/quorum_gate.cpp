@@ -40,8 +40,7 @@ Task<Status> QuorumGate::wait_for_quorum(std::string_view key, std::size_t quoru
     ++waiting_count_;
     const absl::Cleanup restore_count = [this] { --waiting_count_; };
     if (!co_await backoff.wait_for_retry()) {
-      co_return absl::UnavailableError(fmt::format("fewer than the {} required members of group {} answer",
-                                                   quorum,
+      co_return absl::UnavailableError(fmt::format("fewer than the {} required members of group {} answer", quorum,
                                                    KeyLocation(key, maps_.get_map().groups.size()).get_group()));
     }
   }

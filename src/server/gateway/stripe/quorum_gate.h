@@ -13,8 +13,8 @@ class QuorumGate {
  public:
   QuorumGate(MapClient& maps, const Admission& admission) : maps_(maps), admission_(admission) {}
 
-  // Whether a request for `key` has to wait. `quorum` is `kCommitQuorum` or `kReadQuorum`. The waiting requests use only
-  // the space that the admission's queues leave.
+  // Whether a request for `key` has to wait. `quorum` is `kCommitQuorum` or `kReadQuorum`. The waiting requests use
+  // only the space that the admission's queues leave.
   [[nodiscard]] bool must_wait(std::string_view key, std::size_t quorum) const;
 
   // Waits while `must_wait`. Fails as unavailable when the request would stop retrying. `key` must outlive the task.

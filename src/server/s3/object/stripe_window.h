@@ -27,8 +27,8 @@ class StripeWindow {
     if (latency > kThrottledLatency) return 0;
     if (stripe_size <= kMaxUnbudgetedSize) return max_size_;
     while (grants_.size() < max_size_) {
-      TenantBudget::Grant grant =
-          buffers_.try_acquire_optional_grant(account_, get_buffer_size(stripe_size), size_limit_ > kMaxStripesInFlight);
+      TenantBudget::Grant grant = buffers_.try_acquire_optional_grant(account_, get_buffer_size(stripe_size),
+                                                                      size_limit_ > kMaxStripesInFlight);
       if (!grant) break;
       grants_.push_back(std::move(grant));
     }
