@@ -48,9 +48,6 @@ class ClientConnection final : public Exchange {
         co_await handler.handle_exchange(*this);
         is_cancellable_ = false;
         state_.entry.set_idle();
-      } else if (absl::IsDeadlineExceeded(status)) {
-        constexpr std::string_view kBody = "<Error><Code>RequestTimeout</Code></Error>";
-        (co_await send_head({.status = 408}, kBody.size(), kBody)).IgnoreError();
       } else if (absl::IsInvalidArgument(status)) {
         const std::string message = get_message(status) + "\n";
         (co_await send_head({.status = 400}, message.size(), message)).IgnoreError();
