@@ -107,6 +107,12 @@ void SimStorage::prefetch(const ScanRange& range, PrefetchCallback on_cached) {
   load_range(range) ? on_cached() : reads_.spawn(finish_read(std::move(on_cached)));
 }
 
+void SimStorage::evict_range(const Bytes& begin, const Bytes& end, PrefetchCallback on_evicted) {
+  const auto& [prefix, error] = disk_.uncached_read_error_;
+  if (!error.ok() && begin <= prefix && prefix < end) disk_.set_read_error(prefix, error);
+  on_evicted();
+}
+
 void SimStorage::run_nonblocking(absl::FunctionRef<void()> function) {
   const bool was_nonblocking = std::exchange(is_nonblocking_, true);
   function();

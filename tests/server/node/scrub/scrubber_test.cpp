@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 #include <vector>
 
@@ -46,6 +48,28 @@ TEST_F(ScrubberTest, FindsDamageOfTheDeviceBehindThePageCache) {
   get_directory().cached_files.clear();
   run_scrub();
   EXPECT_EQ(fetch_stats().corrupt_shard_count, damaged_count);
+}
+
+using KnownIssueUnreadDamage = ScrubberTest;
+
+TEST_F(KnownIssueUnreadDamage, TheStatusShowsDamageThatNothingHasRead) {
+  start_cluster();
+  damage_shards(/*stride=*/10);
+  run_for(5s);
+  const ClusterStatus status = run_task(cluster_->get_admin().get_status()).value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.is_settled), "is_settled");
+}
+
+TEST_F(ScrubberTest, FindsDamageOfAShardInTheIndexBehindTheCaches) {
+  config_.controller.initial_format_version = kPreviousFormatVersion;
+  start_cluster();
+  const Bytes prefix = make_storage_key(KeySpace::kShardData, std::uint8_t{0});
+  const SimDisk::Entries entries = cluster_->get_node_disk(0).get_entries();
+  const Bytes& key = entries.lower_bound(prefix)->first;
+  ASSERT_TRUE(key.starts_with(prefix));
+  cluster_->get_node_disk(0).set_uncached_read_error(key, absl::DataLossError("a sector is unreadable"));
+  run_scrub();
+  EXPECT_GT(fetch_stats().corrupt_shard_count, 0);
 }
 
 TEST_F(ScrubberTest, VerifiesTheShardsBehindASlowSector) {

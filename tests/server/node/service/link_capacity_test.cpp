@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 #include <string>
 #include <vector>
@@ -133,6 +135,63 @@ TEST_F(LinkCapacityTest, NodeWithALongQueueDelaysTheCheckOfAWriteOnlyBriefly) {
   const TimePoint start_time = gateway.now();
   expect_ok(run_task(writer->commit({}, get_deadline())));
   EXPECT_LT(to_seconds(gateway.now() - start_time), 3);
+}
+
+// Every write needs a node behind a slow link.
+class NeededLateNodeTest : public LinkCapacityTest {
+ protected:
+  // The last `down_count` nodes stop, and the first `slow_count` get a slow link. Returns the first error of 36 writes.
+  Status write_beside_slow_nodes(NodeId down_count, NodeId slow_count) {
+    constexpr int kWriterCount = 12;
+    config_.node.disk_count = 1;
+    config_.controller.out_timeout = 1h;
+    start_cluster();
+    for (NodeId node = cluster_->get_node_count() - down_count; node < cluster_->get_node_count(); ++node)
+      kill_node(node);
+    run_for(3s);
+    for (NodeId node = 0; node < slow_count; ++node)
+      cluster_->get_node_process(node).set_link_capacity({.bits_per_second = 8e6, .queue_length = 100});
+    std::vector<Status> outcomes;
+    TaskScope tasks;
+    for (int index = 0; index < kWriterCount; ++index) tasks.spawn(write_objects(index, outcomes));
+    EXPECT_TRUE(wait_until([&] { return outcomes.size() == 3UL * kWriterCount; }, 2min));
+    Status status;
+    for (const Status& outcome : outcomes) status.Update(outcome);
+    return status;
+  }
+
+ private:
+  Task<> write_objects(int writer_index, std::vector<Status>& outcomes) {
+    for (int index = 0; index < 3; ++index) {
+      const TimePoint deadline = cluster_->get_gateway_process(0).now() + 30s;
+      const auto writer = co_await get_objects().create_object(
+          {.tenant = tenant_, .deadline = deadline}, std::to_string((writer_index * 3) + index), kFullStripeLayout);
+      Status status = writer.status();
+      if (status.ok()) status = co_await (*writer)->write_stripe(0, Bytes(kStripeSize, 'x'), deadline);
+      if (status.ok()) status = co_await (*writer)->commit({}, deadline);
+      outcomes.push_back(status);
+    }
+  }
+};
+
+TEST_F(NeededLateNodeTest, WritesSucceedIfItProtectsARack) {
+  config_.node_count = 9;
+  config_.rack_count = 3;
+  expect_ok(write_beside_slow_nodes(/*down_count=*/0, /*slow_count=*/1));
+}
+
+using KnownIssueLateMember = NeededLateNodeTest;
+
+TEST_F(KnownIssueLateMember, WritesSucceedIfALateMemberHoldsTheirEighthShard) {
+  config_.node_count = 9;
+  const Status status = write_beside_slow_nodes(/*down_count=*/1, /*slow_count=*/1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()), "status.ok()");
+}
+
+TEST_F(KnownIssueLateMember, WritesSucceedIfTheirCommitNeedsALateMember) {
+  config_.node_count = 11;
+  const Status status = write_beside_slow_nodes(/*down_count=*/2, /*slow_count=*/2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(status.ok()), "status.ok()");
 }
 
 TEST_F(LinkCapacityTest, NodeWithACongestedLinkDelaysNoSmallRead) {
