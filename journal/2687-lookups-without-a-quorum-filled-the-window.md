@@ -10,5 +10,6 @@
 The map comes first, so a healthy read checks no connection, and lookups still hold back new work during a pause that the controllers have not noticed.
 
 **Cost.** Such a request notices the group's return only at its next retry, and then queues as a new one. The gate holds at most as many requests as the queues have room for.
+With and without the gate, the same seeds among 1-31 of `qos_campaign` (`stress`) break a promise. The margins of two that fail either way get worse: seed 12 from -0.57 to -0.59, and seed 30 from -0.25 to -0.33.
 
 **Test.** `BlockedLookupTest.LookupsWithoutAQuorumDoNotStallReads` was an expected failure.
