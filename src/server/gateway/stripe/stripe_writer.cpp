@@ -173,14 +173,6 @@ Task<Status> StripeWriter::commit(Bytes metadata, TimePoint deadline) {
   }
   if (Status status = check_client_connected(requester_.context.cancellation); !status.ok()) co_return status;
   if (Status status = pipeline_.storage_quotas.check_quota(requester_.context); !status.ok()) co_return status;
-  // The limit is charged while the write can still be refused, and the charge counts in every window until the reply.
-  std::shared_ptr<void> charge;
-  if (commit_ticket_) {
-    const Status status = co_await commit_ticket_->confirm_completion(
-        deadline - pipeline_.get_commit_time(deadline - requester_.start_time));
-    if (!status.ok()) co_return is_busy(status) && is_exposed_ ? absl::UnavailableError(status.message()) : status;
-    charge = commit_ticket_->defer_reply();
-  }
   // A commit that expires has an unknown outcome, but until it begins the write can be refused.
   const TimePoint commit_time = pipeline_.runtime.now();
   if (deadline - commit_time < pipeline_.get_commit_time(deadline - requester_.start_time) &&
@@ -194,11 +186,10 @@ Task<Status> StripeWriter::commit(Bytes metadata, TimePoint deadline) {
   turn_.finish_write(status.ok());
   if (!status.ok()) co_return status;
   pipeline_.commit_latency.add_sample(pipeline_.runtime.now() - commit_time, pipeline_.runtime.now());
-  if (const std::unique_ptr<Ticket> ticket = std::move(commit_ticket_)) {
-    ticket->probe.record_completion();
-    if (ReplyHold* reply_hold = requester_.context.reply_hold) reply_hold->keep_charge(std::move(charge));
-  }
-  if (is_tail_stripe) co_return absl::OkStatus();
+  // A tenant's limit may delay the completion.
+  const Status completion =
+      co_await complete_ticket(std::move(commit_ticket_), deadline, requester_.context.reply_hold);
+  if (!completion.ok() || is_tail_stripe) co_return completion;
   get_check().set_committed();
   co_return co_await restore_shards();
 }
