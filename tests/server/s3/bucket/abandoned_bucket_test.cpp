@@ -143,6 +143,23 @@ TEST_P(RecoveredBucketTest, OnlyABackupThatIsNewerThanTheVolumesDisablesTheirCon
   }
 }
 
+// CreateBucket succeeds without a write if the bucket exists, so nothing shows that the tenant wants it again.
+TEST_F(AbandonedBucketTest, AnImportDeletesNoBucketThatWasCreatedAgainAfterARollback) {
+  run_for(1s);
+  for (NodeId node = 0; node < kGroupSize; ++node) cluster_->save_disk_snapshot(node);
+  ASSERT_EQ(get_outcome({"DELETE", "/bucket"}), "204");
+  run_for(15s);
+  const SimDisk volume = cluster_->get_node_disk(0);
+  for (NodeId node = 0; node < kGroupSize; ++node)
+    ASSERT_TRUE(cluster_->restart_process(cluster_->get_node_process(node), RestartDisk::kStale).ok());
+  run_for(20s);
+  ASSERT_EQ(get_outcome({"HEAD", "/bucket"}), "200");
+  ASSERT_EQ(get_outcome({"PUT", "/bucket"}), "200");
+  ASSERT_TRUE(campaign::OperatorMistakes(*cluster_).import_volumes({volume}).ok());
+  run_for(1s);
+  EXPECT_EQ(get_outcome({"PUT", "/bucket/key", "data"}), "200");
+}
+
 using KnownIssueRestoredBucket = AbandonedBucketTest;
 
 // The simulated rollback hides the write counts, as the restore of etcd together with the volumes does.
