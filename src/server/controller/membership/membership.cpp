@@ -183,8 +183,6 @@ void advance_tombstone_epoch(MapEditor& editor, const ReportTable& reports) {
   const ClusterMap& map = editor.get_map();
   Epoch epoch = map.min_write_epoch;
   for (GroupId id = 0; id < map.groups.size(); ++id) {
-    // An import tells a lost key from a deleted one only by the tombstones since the abandonment.
-    if (map.groups[id].abandonment_epoch != 0) epoch = std::min(epoch, map.groups[id].abandonment_epoch);
     for (std::size_t slot = 0; slot < kGroupSize; ++slot) {
       const NodeReport* report = reports.find_membership_report(id, slot);
       epoch = report == nullptr ? 0 : std::min(epoch, report->swept_epoch);

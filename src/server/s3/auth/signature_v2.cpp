@@ -41,9 +41,6 @@ bool is_signed_parameter(std::string_view name) {
 // It joins the parameters with ampersands, also unescaped. The holder of a URL could otherwise remove a parameter, by
 // appending it to the value of the one before.
 Status check_parameter_syntax(const Request& request) {
-  if (!request.find_field("authorization") &&
-      std::ranges::count_if(request.get_parameters(), is_signed_parameter, &Parameter::name) > 1)
-    return make_error(kInvalidArgument, "a presigned URL with several signed parameters needs SigV4");
   for (const Parameter& parameter : request.get_parameters()) {
     if (!is_signed_parameter(parameter.name)) continue;
     std::string_view rest = parameter.value;

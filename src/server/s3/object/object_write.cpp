@@ -85,10 +85,7 @@ Task<Status> ObjectWrite::commit_write(std::unique_ptr<ObjectWriter> writer, Obj
 
 Task<Status> ObjectWrite::check_same_bucket(bool has_begun_commit) {
   const std::string& bucket_name = operation_.get_name().bucket;
-  // A lease rests on clocks, so the check after a commit reads the bucket.
-  BucketCache uncached_buckets;
-  BucketCache& buckets = has_begun_commit ? uncached_buckets : operation_.buckets;
-  const Result<Duration> bucket = co_await buckets.retain_bucket(operation_.store, bucket_name);
+  const Result<Duration> bucket = co_await operation_.buckets.retain_bucket(operation_.store, bucket_name);
   if (!bucket.ok() || *bucket == bucket_creation_time_) co_return bucket.status();
   co_return has_begun_commit ? absl::UnavailableError("the bucket was deleted and created again during the commit")
                              : make_missing_bucket_error(bucket_name);
