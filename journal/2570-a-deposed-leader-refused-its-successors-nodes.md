@@ -13,4 +13,4 @@ A first refusal is now a suspicion too, and takes effect only if the state still
 A node with a foreign volume learns the reason one heartbeat later.
 
 ## Test
-`FailoverTest.ADeposedLeaderDoesNotTakeItsSuccessorsMapForAnotherHistory`.
+`FailoverTest.ADeposedLeaderDoesNotTakeItsSuccessorsMapForAnotherHistory`. `RandomFaultTest` now passes with each of the seeds 1 to 200.

@@ -12,7 +12,10 @@
 For the second, the check suggested the highest epoch of any node. That alone would take the absence of that one node for a restore, and disable configurations again without one.
 For the fourth, forwarding signals would not cover SIGKILL, and always waiting for the session would never end after a command that starts a daemon.
 
-0.7.0 skips the new field of a backup. For its own backups, the served epoch is still the evidence.
+0.7.0 skips the new field of a backup. For its own backups, the served epoch is still the evidence. A real controller of 0.7.0 took over beside a rollout's maintenance, and recovered from such a backup.
+
+After these changes, seeds 1 to 40 of the campaign's parts `forks`, `volumes` and `partitions` passed, and so did the earlier cases of lost tenants, ignored backups and undeclared volumes.
+If a node that was added after the snapshots keeps its volume, the restore still takes a second `recover`, which the status asks for.
 
 ## Tests
 `NewerEtcdTest.ARecoveryFromARollbackOfEtcdAcceptsNoOlderCopy` and `*MembersDoNotCountAsCurrent`, `NewerBackupTest.ShowsTheRestore*` and `TwoSnapshotsDisableNothing`, `CliTest.RolloutWaitsForACommandWhoseOuterShellWasKilled`.
