@@ -15,6 +15,6 @@ the class's reservation, and an equal part of what the classes leave of the tena
 
 **Cost.** A reserved tenant with classes can hold a first grant for each. Under pressure, fewer small tenants then find room in that eighth. Their guarantees are unchanged.
 
-**Open.** The classes of a tenant without a reservation only take turns when memory is released. Native connections are not divided.
+**Open.** The classes of a tenant without a reservation only take turns when memory is released (`KnownIssueTenantBudget.*`). Native connections are not divided.
 
 **Tests.** `GatewayResourceTest.SlowUploadsLeaveBufferMemoryToAnotherClass` was an expected failure. `TenantBudgetTest.AReservedClassGetsGrantsBesideItsTenantsOtherClasses` also shows that further classes add nothing to a tenant's share.

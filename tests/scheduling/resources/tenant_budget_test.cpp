@@ -1,6 +1,7 @@
 #include "scheduling/resources/tenant_budget.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <map>
@@ -100,6 +101,15 @@ TEST_F(TenantBudgetTest, AReservedClassGetsGrantsBesideItsTenantsOtherClasses) {
 TEST_F(TenantBudgetTest, OptionalGrantsTakeAFifthAtMost) {
   while (TenantBudget::Grant grant = budget_.try_acquire_optional_grant(1, 1)) grants_[1].push_back(std::move(grant));
   EXPECT_EQ(budget_.get_used_amount(), 20);
+}
+
+using KnownIssueTenantBudget = TenantBudgetTest;
+
+TEST_F(KnownIssueTenantBudget, AClassOfAnUnreservedTenantGetsAGrantBesideItsOtherClass) {
+  while (TenantBudget::Grant grant = budget_.try_acquire_grant(make_budget_account(1, 1), 1))
+    grants_[1].push_back(std::move(grant));
+  const bool is_granted = static_cast<bool>(budget_.try_acquire_grant(make_budget_account(1, 2), 1));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_granted), "is_granted");
 }
 
 }  // namespace
