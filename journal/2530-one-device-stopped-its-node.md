@@ -22,6 +22,8 @@ The same mistake was in one more place. The cache of open segments closed them o
 
 A starting worker holds duplicates of the process's descriptors for a moment. A node that registers again binds its port anew, so a listener now shuts its socket down before it closes it.
 
+The first version let `tierq disk detach` return while the workers still held the directory. In one run of volumes-13 on an overloaded machine, the `umount` that followed got "target is busy", probably for that reason. The command now waits for the release, for at most 1 s.
+
 ## Options that were not built
 | Option | Why not |
 |---|---|

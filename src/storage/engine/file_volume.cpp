@@ -114,6 +114,7 @@ class FileVolume final : public ClosableVolume {
   void submit_job(JobQueue& queue, Job job, Job on_done);
   void start_jobs(JobQueue& queue);
   void probe_space();
+  void release_mapping(std::unique_ptr<PageCacheProbe> mapping);
   void release_if_idle();
 
   const VolumeLocation location_;
@@ -136,6 +137,7 @@ class FileVolume final : public ClosableVolume {
   std::atomic<Duration::rep> failed_read_ticks_ = 0;
   std::atomic<bool> is_closed_ = false;
   bool is_opening_ = false;
+  std::size_t releasing_count_ = 0;       // Of mappings that a worker drops.
   std::unique_ptr<WorkerThread> closer_;  // Exists while it closes the directory.
 };
 
@@ -256,9 +258,8 @@ FileVolume::FileVolume(const VolumeLocation& location, WorkerPool& workers)
     : location_(location),
       name_(location.name.empty() ? location.directory.string() : location.name),
       workers_(workers),
-      cached_files_(directory_, workers.get_loop().get_timers(), kMaxCachedFileCount, [&workers](auto mapping) {
-        workers.submit_job([mapping = std::move(mapping)]() mutable { mapping.reset(); }, [] {});
-      }) {
+      cached_files_(directory_, workers.get_loop().get_timers(), kMaxCachedFileCount,
+                    [this](auto mapping) { release_mapping(std::move(mapping)); }) {
   if (location.is_failed) open_status_ = absl::DataLossError("the configuration marks it as failed");
 }
 
@@ -383,10 +384,12 @@ Status FileVolume::check_hole_punching() {
 
 void FileVolume::submit_job(JobQueue& queue, Job job, Job on_done) {
   queue.waiting.emplace_back(std::move(job), std::move(on_done));
-  open_status_ ? start_jobs(queue) : start_opening();
+  open_status_ || is_closed_ ? start_jobs(queue) : start_opening();
 }
 
+// A job that is submitted after `close` waits for the release, and so tells when the volume can be unmounted.
 void FileVolume::start_jobs(JobQueue& queue) {
+  if (is_closed_ && (directory_.is_open() || closer_ || releasing_count_ > 0)) return;
   for (; queue.free_thread_count > 0 && !queue.waiting.empty(); --queue.free_thread_count) {
     auto [job, callback] = std::move(queue.waiting.front());
     queue.waiting.pop_front();
@@ -397,6 +400,15 @@ void FileVolume::start_jobs(JobQueue& queue) {
       on_done();
     });
   }
+}
+
+void FileVolume::release_mapping(std::unique_ptr<PageCacheProbe> mapping) {
+  ++releasing_count_;
+  workers_.submit_job([mapping = std::move(mapping)]() mutable { mapping.reset(); },
+                      [this] {
+                        --releasing_count_;
+                        start_jobs(writes_);
+                      });
 }
 
 void FileVolume::close() {
@@ -417,13 +429,18 @@ void FileVolume::release_if_idle() {
   closer_ = WorkerThread::try_create(workers_.get_loop(), DescriptorTable::kPrivate);
   if (!closer_) {
     directory_ = FileDescriptor();
+    start_jobs(writes_);
     return;
   }
   const auto descriptor = std::make_shared<int>();
   closer_->submit_job([this, descriptor] { *descriptor = open(pinned_path_.c_str(), O_PATH | O_CLOEXEC); },
                       [this, descriptor] {
                         directory_ = FileDescriptor();
-                        closer_->submit_job([descriptor] { ::close(*descriptor); }, [this] { closer_.reset(); });
+                        closer_->submit_job([descriptor] { ::close(*descriptor); },
+                                            [this] {
+                                              closer_.reset();
+                                              start_jobs(writes_);
+                                            });
                       });
 }
 

@@ -180,10 +180,12 @@ TEST_F(FileVolumeTest, ClosingUnlocksAtOnceAndLeavesTheLastReferenceToAWorker) {
     return count;
   };
   store_.reset();
+  Volume& volume = storage_->get_volume(0);
   storage_->reopen_volume(0, get_disk_path());
   EXPECT_GT(count_references(), 0);
   EXPECT_EQ(flock(FileDescriptor(open(get_disk_path().c_str(), O_RDONLY | O_CLOEXEC)).get(), LOCK_EX | LOCK_NB), 0);
-  while (count_references() > 0) runtime_.run_task(sleep_for(runtime_, 1ms));
+  const auto count_in_job = [&](Volume& /*volume*/) -> Result<std::size_t> { return count_references(); };
+  EXPECT_EQ(runtime_.run_task(await_job(runtime_, volume, count_in_job)).value(), 0);
 }
 
 TEST_F(FileVolumeTest, NamesWhyADirectoryIsUnusable) {

@@ -12,6 +12,10 @@ namespace {
 constexpr std::size_t kMaxResultCount = 64;
 constexpr Duration kPollInterval = 10ms;
 
+// A write job of a closed volume runs once workers have released its directory, which the operator then unmounts. With
+// a hung device that never happens.
+constexpr Duration kReleaseTimeout = 1s;
+
 // Lets the reply leave before the restart closes its connection.
 constexpr Duration kRestartDelay = 100ms;
 
@@ -148,8 +152,13 @@ Task<Status> VolumeChanger::add_disks() {
 Task<Status> VolumeChanger::detach_disk(std::uint8_t disk_index) {
   const bool was_detached = is_disk_detached(node_.storage, disk_index);
   node_.disks.detach_disk(disk_index);
+  VolumeJobs closed_volume(node_.storage.get_volume(disk_index));
   node_.storage.reopen_volume(disk_index, std::nullopt);
   handlers_.on_disk_changed();
+  Signal release_signal(node_.runtime);
+  closed_volume.submit_write([](Volume& /*volume*/) { return absl::OkStatus(); },
+                             [&](const Status& /*status*/) { release_signal.notify(); });
+  co_await release_signal.wait_until(node_.runtime.now() + kReleaseTimeout);
   while (node_.disks.has_pending_reads(disk_index)) co_await sleep_for(node_.runtime, kPollInterval);
   WriteBatch batch;
   stage_disk_detachment(batch, disk_index, /*is_detached=*/true);
