@@ -92,6 +92,10 @@ class Storage {
   // already, and otherwise from the event loop. It reports no error, because the `scan` will.
   virtual void prefetch(const ScanRange& /*range*/, PrefetchCallback on_cached) { on_cached(); }
 
+  // Drops the cached copies of the values in [begin, end), so that their next reads come from the device. It may drop
+  // others too, and keeps those in the write buffer and the row cache. `on_evicted` runs as for `prefetch`.
+  virtual void evict_range(const Bytes& /*begin*/, const Bytes& /*end*/, PrefetchCallback on_evicted) { on_evicted(); }
+
   // Runs `function`, in which a `get` or `scan` fails with kUnavailable instead of waiting for a device, and so does a
   // `scan` that meets many erased keys.
   virtual void run_nonblocking(absl::FunctionRef<void()> function) { function(); }

@@ -73,17 +73,13 @@ class WriteRound {
     while (durable_.count() < required_count_ || get_spread({State::kDurable}).get_deficit() > 0) {
       auto outcome = calls_.take_outcome();
       if (!outcome) {
-        if (!start_replacements()) {
-          if (Status status = check_space(); !status.ok()) co_return status;
-          if (!co_await wait_for_retry(backoff)) co_return make_shortage_status();
+        const NextStep step = start_writes();
+        if (step == NextStep::kFinish) break;
+        if (step == NextStep::kRetryShortage || step == NextStep::kRetryRefusal) {
+          if (Status status = co_await prepare_retry(step, backoff); !status.ok()) co_return status;
           continue;
         }
-        start_spreading_writes();
-        if (!needs_outstanding_writes() && !start_spreading_release()) {
-          if (!is_spread_refused()) break;
-          if (!co_await wait_for_retry(backoff)) co_return last_error_;
-          continue;
-        }
+        if (step == NextStep::kAwaitNode) co_await sleep_until(runtime_, std::min(check_time, context_.deadline));
         outcome = co_await calls_.wait_for_outcome(std::min(check_time, context_.deadline));
       }
       const TimePoint now = runtime_.now();
@@ -119,6 +115,27 @@ class WriteRound {
     // The disk is full or has failed, which says nothing about the node's other disks.
     [[nodiscard]] bool is_disk_error() const { return state == State::kFailed && !may_retry && !is_refused; }
   };
+
+  enum class NextStep : std::uint8_t { kAwaitWrites, kAwaitNode, kRetryShortage, kRetryRefusal, kFinish };
+
+  // Starts the writes that the stripe still needs.
+  NextStep start_writes() {
+    if (!start_replacements()) return NextStep::kRetryShortage;
+    start_spreading_writes();
+    if (needs_outstanding_writes() || start_spreading_release()) return NextStep::kAwaitWrites;
+    if (is_spread_refused()) return NextStep::kRetryRefusal;
+    if (!needs_delayed_node()) return NextStep::kFinish;
+    context_.record_blocked();
+    return calls_.get_pending_count() > 0 ? NextStep::kAwaitWrites : NextStep::kAwaitNode;
+  }
+
+  // Fails if the stripe has to.
+  Task<Status> prepare_retry(NextStep step, Backoff& backoff) {
+    const bool is_shortage = step == NextStep::kRetryShortage;
+    if (Status status = is_shortage ? check_space() : absl::OkStatus(); !status.ok()) co_return status;
+    if (co_await wait_for_retry(backoff)) co_return absl::OkStatus();
+    co_return is_shortage ? make_shortage_status() : last_error_;
+  }
 
   // Half of the shards became durable at `half_time`.
   [[nodiscard]] TimePoint get_overdue_time(TimePoint half_time, bool is_urgent) const {
@@ -285,6 +302,29 @@ class WriteRound {
   // A busy node is live, so its refusal is no reason to leave a domain unprotected.
   bool is_spread_refused() {
     return is_busy(last_error_) && get_spread({State::kDurable}).get_deficit() > 0 && may_lower_deficit(State::kFailed);
+  }
+
+  // Whether a node that is live, but not usable at the moment, could lower the deficit.
+  [[nodiscard]] bool needs_delayed_node() const {
+    const ClusterMap& map = maps_.get_map();
+    const DomainSpread spread = get_spread({State::kDurable});
+    const std::size_t deficit = spread.get_deficit();
+    const auto can_take_shard = [this](DiskId disk) { return !is_full(disk) && !has_disk_error(disk); };
+    for (std::size_t id = 0; id < map.nodes.size() && deficit > 0; ++id) {
+      const auto node = static_cast<NodeId>(id);
+      const auto is_holder = [&](const Write& write) {
+        return write.location.disk.node == node && write.state == State::kDurable;
+      };
+      if (!map.nodes[node].up || std::ranges::any_of(writes_, is_holder)) continue;
+      const bool is_member = is_assigned_a_shard(node);
+      for (std::size_t index = 0; index < shards_.size(); ++index) {
+        if ((!is_member || location_.get_member(map, index).node == node) &&
+            spread.get_deficit_with(index, node) < deficit && check_node_delayed(maps_, node) &&
+            !list_shard_targets(map, node, can_take_shard).empty())
+          return true;
+      }
+    }
+    return false;
   }
 
   StoredShards make_result() {

@@ -86,7 +86,7 @@ std::vector<GroupId> list_doubtful_groups(const ClusterMap& map, const std::vect
 std::vector<std::string> list_unprotected_domains(const ClusterMap& map, const ReportTable& reports,
                                                   const std::vector<SlotSet>& complete_slots, DomainLevel level) {
   std::set<std::string_view> labels;
-  bool needs_substitutes = false;  // These may be in any domain.
+  bool needs_substitutes = !reports.have_nodes_seen_last_change();  // These may be in any domain.
   const auto add_labels = [&](GroupId id, SlotSet excluded_slots) {
     const DomainSpread spread = make_group_spread(map, reports, id, excluded_slots);
     needs_substitutes = needs_substitutes || !spread.is_readable();
@@ -186,6 +186,14 @@ double HealthMonitor::get_capacity() const {
 
 double HealthMonitor::get_deliverable_fraction() const {
   return compute_deliverable_fraction(map_, list_comparable_speeds(map_, reports_));
+}
+
+double HealthMonitor::get_recent_deliverable_fraction() const {
+  if (deliverable_.epoch != map_.epoch || deliverable_.expiry <= sample_time_) {
+    deliverable_ = {get_deliverable_fraction(), map_.epoch,
+                    sample_time_ + kDeliverableLifetimePerGroup * static_cast<int>(map_.groups.size())};
+  }
+  return deliverable_.fraction;
 }
 
 void HealthMonitor::describe_nodes(ClusterStatus& status) const {
@@ -317,11 +325,7 @@ ClusterStatus HealthMonitor::make_status() const {
                        .is_mass_failure = maps_.is_mass_failure(),
                        .is_repair_late = repair_pacer_.is_late()};
   describe_nodes(status);
-  if (deliverable_.epoch != map_.epoch || deliverable_.expiry <= sample_time_) {
-    deliverable_ = {get_deliverable_fraction(), map_.epoch,
-                    sample_time_ + kDeliverableLifetimePerGroup * static_cast<int>(map_.groups.size())};
-  }
-  status.deliverable_fraction = deliverable_.fraction;
+  status.deliverable_fraction = get_recent_deliverable_fraction();
   describe_disks(status);
   const std::vector<SlotSet> complete_slots = reports_.list_complete_slots();
   describe_groups(status, complete_slots);

@@ -36,6 +36,9 @@ class MonitoredStorage final : public Storage {
   void prefetch(const ScanRange& range, PrefetchCallback on_cached) override {
     storage_.prefetch(range, std::move(on_cached));
   }
+  void evict_range(const Bytes& begin, const Bytes& end, PrefetchCallback on_evicted) override {
+    storage_.evict_range(begin, end, std::move(on_evicted));
+  }
   void run_nonblocking(absl::FunctionRef<void()> function) override { storage_.run_nonblocking(function); }
   void read_range(const ScanRange& range, RangeCallback on_read) override {
     storage_.read_range(range, std::move(on_read));

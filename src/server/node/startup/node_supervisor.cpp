@@ -29,6 +29,11 @@ class DetachableStorage final : public Storage {
       if (user == user_number_) on_cached();
     });
   }
+  void evict_range(const Bytes& begin, const Bytes& end, PrefetchCallback on_evicted) override {
+    storage_.evict_range(begin, end, [this, user = user_number_, on_evicted = std::move(on_evicted)]() mutable {
+      if (user == user_number_) on_evicted();
+    });
+  }
   void run_nonblocking(absl::FunctionRef<void()> function) override { storage_.run_nonblocking(function); }
   void read_range(const ScanRange& range, RangeCallback on_read) override {
     storage_.read_range(range, [this, user = user_number_, on_read = std::move(on_read)](auto entries) mutable {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "server/s3/browser/form_call.h"
 #include "server/s3/cluster_service_fixture.h"
 #include "server/s3/race_fixture.h"
@@ -185,6 +187,15 @@ TEST_F(BrowserTest, ADelayedAnonymousReadOfAPartBeginsNoResponseOfThePrivateBuck
   EXPECT_THAT(outcomes, testing::ElementsAre("AccessDenied", "AccessDenied"));
 }
 
+using KnownIssuePublicBucket = BrowserTest;
+
+TEST_F(KnownIssuePublicBucket, TheBucketsAclOpensOnlyItsListing) {
+  run_call({"PUT", "/bucket/key", "data", {{"x-amz-acl", "private"}}});
+  make_bucket_public();
+  const std::string outcome = get_outcome(make_unsigned_call("GET", "/first:bucket/key"));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "AccessDenied"), "200");
+}
+
 TEST_F(BrowserTest, ASlowLookupOfTheBucketsAccessEndsAtTheRequestsDeadline) {
   make_bucket_public();
   store.get_delay = [](Step /*step*/, const Bytes& key) { return key.starts_with('c') ? 2000ms : 1ms; };
@@ -322,6 +333,12 @@ TEST_F(BrowserTest, AnObjectRefusesThePrivateAclInAPublicBucket) {
   for (const Call& call : calls) EXPECT_EQ(get_outcome(call), "NotImplemented") << call.target;
   ASSERT_EQ(put_acl("private"), "200");
   for (const Call& call : calls) EXPECT_LT(run_call(call).status, 300) << call.target;
+}
+
+TEST_F(BrowserTest, AnObjectRefusesThePrivateAclWhileAPublicBucketLacksItsClass) {
+  make_bucket_public();
+  get_first_policy().classes.clear();
+  EXPECT_EQ(get_outcome({"PUT", "/bucket/key", "data", {{"x-amz-acl", "private"}}}), "NotImplemented");
 }
 
 TEST_F(BrowserTest, SignedUploadsWithAnAclReachAnyNumberOfBuckets) {
