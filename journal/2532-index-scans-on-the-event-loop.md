@@ -42,6 +42,9 @@ the sweep's search for ended memberships, and then the digest of a merge's recen
 
 That count stores counters of the current format, from which the auditor would have concluded that no audit of the listing index is due. So the count requests that audit first.
 
+volumes-13 then failed again, with one pass of 0.1 s, which the new log line placed at the start of the services. The change journal, added meanwhile, loads 16,000 entries, and the get that confirms each took nine tenths of that time.
+Its entries are only hints, so its scans now omit the get, and may see entries that were already truncated.
+
 ## Measured
 One run of `benchmarks/data_scale/procedures.py` with 3.9 million records, before the second round. Ten real nodes with about 10 million cached keys each shared four cores of a loaded machine.
 It ran a start, writes, listings, a backup, a node's restart, a disk's replacement, the drains of a disk and of a node, the addition of 12 nodes, and the replacement of a volume.

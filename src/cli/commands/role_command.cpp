@@ -144,6 +144,7 @@ Result<std::unique_ptr<Storage>> open_node_storage(RealRuntime& runtime, const s
   // `RecordCache` keeps the records that are written.
   layout.rows = {.read_spaces = {static_cast<char>(KeySpace::kShardCatalog), static_cast<char>(KeySpace::kRecord)},
                  .written_spaces = {static_cast<char>(KeySpace::kShardCatalog)}};
+  layout.hint_spaces = {static_cast<char>(KeySpace::kChangeJournal)};
   return open_rocks_storage(runtime, directory,
                             {static_cast<char>(KeySpace::kRecord), static_cast<char>(KeySpace::kKeyIndex),
                              static_cast<char>(KeySpace::kTombstoneQueue), static_cast<char>(KeySpace::kDirtyKeyQueue),

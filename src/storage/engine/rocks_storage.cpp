@@ -185,6 +185,7 @@ class RocksStorage final : public Storage, private EventSource {
         logger_(runtime.get_logger()),
         directory_(std::move(directory)),
         point_erased_spaces_(std::move(point_erased_spaces)),
+        unconfirmed_spaces_(point_erased_spaces_ + layout.hint_spaces),
         reserve_(std::move(reserve)),
         gap_filter_(std::move(gap_filter)),
         log_guard_(std::move(log_guard)),
@@ -270,7 +271,7 @@ class RocksStorage final : public Storage, private EventSource {
     const bool is_bounded = NonblockingReadScope::is_active();
     if (is_bounded) options.max_skippable_internal_keys = kMaxSkippedMarkerCount;
     std::size_t covered_count = 0;
-    const bool may_have_range_tombstones = std::ranges::none_of(point_erased_spaces_, [&](char space) {
+    const bool needs_confirmation = std::ranges::none_of(unconfirmed_spaces_, [&](char space) {
       const std::array next_space{static_cast<char>(space + 1)};
       return begin.starts_with(space) && (end.starts_with(space) || std::ranges::equal(end, next_space));
     });
@@ -279,7 +280,7 @@ class RocksStorage final : public Storage, private EventSource {
     for (iterator->Seek(begin); iterator->Valid(); iterator->Next()) {
       const std::string_view key = iterator->key().ToStringView();
       std::string_view value = iterator->value().ToStringView();
-      if (may_have_range_tombstones || large_values_.may_be_placeholder(key, value)) {
+      if (needs_confirmation || large_values_.may_be_placeholder(key, value)) {
         current = read_value(get_options, key);
         if (!current.ok()) return current.status();
         const std::optional<Bytes>& current_value = *current;
@@ -483,6 +484,7 @@ class RocksStorage final : public Storage, private EventSource {
   spdlog::logger& logger_;
   std::shared_ptr<const PinnedDirectory> directory_;
   const std::string point_erased_spaces_;
+  const std::string unconfirmed_spaces_;         // Their scans make no gets.
   ReserveFile reserve_;                          // For the writer thread.
   std::unique_ptr<CommitGapFilter> gap_filter_;  // The options of `database_` point to it.
   LogCreationGuard log_guard_;                   // Owns the environment of `database_`.

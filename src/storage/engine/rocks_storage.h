@@ -26,6 +26,10 @@ struct StorageLayout {
 
   // Only the event loop may `get` a key of these spaces.
   RowCache::Config rows;
+
+  // The first bytes of keys that are only hints. A scan within one of these spaces makes no get for each key, and so
+  // may also visit keys that an `erase_range` has covered.
+  std::string hint_spaces;
 };
 
 // Opens or creates a RocksDB database in `directory`. Writes are committed in groups on a thread of their own, each

@@ -132,6 +132,19 @@ class RocksStorageTest : public testing::Test {
   std::vector<bool> results;
 };
 
+TEST_F(RocksStorageTest, OnlyAScanOfHintsSkipsTheCheckForRangeErasures) {
+  layout.hint_spaces = "h";
+  reopen_storage();
+  for (const char* key : {"h1", "h2", "k1", "k2"}) start_put(key, "value");
+  WriteBatch batch;
+  batch.erase_range("h1", "h2");
+  batch.erase_range("k1", "k2");
+  start_write(std::move(batch));
+  wait_for_writes();
+  EXPECT_EQ(scan_keys("h", "i"), (std::vector<Bytes>{"h1", "h2"}));
+  EXPECT_EQ(scan_keys("h", "l"), (std::vector<Bytes>{"h2", "k2"}));
+}
+
 TEST_F(RocksStorageTest, AWorkerStepsOverManyErasedKeys) {
   WriteBatch puts;
   WriteBatch erasures;
