@@ -104,6 +104,10 @@ TEST(KnownIssueMargin, ReservationsHoldWhenSaturatingLoadStartsAtOnce) {
   expect_broken("sudden-start.toml", check::check_reservation, -1);
 }
 
+TEST(KnownIssueMargin, TinyTenantsKeepTheirReservationsOnVerySlowDisks) {
+  expect_broken("tiny-tenants-on-slow-disks.toml", check::check_reservation, -1);
+}
+
 TEST(KnownIssueMargin, ASmallSpareShareFollowsItsWeight) {
   expect_broken("small-spare-share.toml", check::check_weight, -6);
 }

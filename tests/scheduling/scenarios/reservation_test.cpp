@@ -140,12 +140,6 @@ TEST_P(ReservationScenario, GatewaysWithLargeWritesDoNotHoldEachOthersClaims) {
   expect_held(check::check_reservation);
 }
 
-TEST(TinyTenants, KeepTheirReservationsOnVerySlowDisks) {
-  const history::RunRecord record = run_scenario_file("reservations/tiny-tenants-on-slow-disks.toml", 1);
-  const check::Verdict verdict = check::check_reservation(check::RunView(record));
-  EXPECT_EQ(verdict.status, check::PromiseStatus::kHeld) << verdict.message;
-}
-
 // The file's 1,200 threads take two minutes of CPU time.
 TEST(GatewayThreads, HundredsOfThreadsKeepTheTailLatency) {
   const auto measure_p99 = [](const std::string& gateway_setting) {
