@@ -29,6 +29,15 @@ Both parts start at the finalization, because a gateway of 0.7.0 may return a re
 | The last vote only for temporary members | Not built. Writes would stop again when the zone goes out before the copy has ended, and a third failed disk would still stop them. |
 | Let a member abstain on single keys | Not built. Every lookup and listing would have to check a list, and the last vote already keeps the group writable. |
 
+## What the independent check of this change found
+| Case | How it showed | Cause | Fix |
+|---|---|---|---|
+| A wrong answer, new with this change | The six other holders of a write were rolled back unnoticed, and the zone returned. The joining holder answered, but 30 of 30 keys read old values. | A merge took no record from a joining member. I had checked only the guarantee for two rollbacks, and no model had a joining holder beside more. A move had the same hole since 922. | A joining member stores a marker with its vote. A merge without three synced sources takes the records of such members. |
+| An outage, from the narrowed rule | After writes during the copy, two more members returned empty, or one restarted. No read succeeded, although two dead members would not have prevented it. | The rule for four sources needed three silent members, and the temporary one was not silent. | A joining member counts for the node that is down in its place, and one that has voted suffices. |
+
+Asking every joining member would have been simpler. But its digest differs until its copy ends, so each power loss during a repair would have made all members scan again. With the marker, only a group that has relied on such a vote does.
+`UnfinishedCopyTest.NoReadIsOld*` and `*HaveLostTheirRecords` show the two cases.
+
 ## Result
 `zone_outage.py` with 500,000 records, on 15 real processes that shared three cores of an overloaded machine. The three runs of each version followed each other.
 

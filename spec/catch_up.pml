@@ -14,6 +14,7 @@
 // planted-bug: -DFIXED_DELETION_QUORUM
 // planted-bug: -DMAX_REPLACED=3
 // planted-bug: -DMIN_SURVIVORS=2
+// planted-bug: -DSHORT_MERGE -DIGNORE_JOINING_HOLDER
 // planted-bug: -DSHORT_MERGE -DRESTARTED_AMONG_FOUR
 // planted-bug: -DSHORT_MERGE -DREAD_HOLDERS=5
 
@@ -48,6 +49,7 @@ byte rolled_back_count, emptied_count, replaced_count, lost_count;
 // The answers to the merge.
 byte synced_count, restarted_count, joining_count;
 byte holding_source_count;
+bool has_joining_holder;  // A joining member has given the last vote for the record, and has answered.
 bool has_timed_out;  // The merge has stopped waiting for silent members.
 
 #define SOURCE_COUNT (synced_count + restarted_count)
@@ -77,9 +79,16 @@ bool has_timed_out;  // The merge has stopped waiting for silent members.
 #endif
 
 #ifdef SHORT_MERGE
-#define IS_SHORT (synced_count > MAX_FAULTS && (SOURCE_COUNT >= COMMIT_QUORUM - 1 || (HAS_FOUR && SILENT_COUNT > MAX_FAULTS)))
+#define IS_SHORT (synced_count > MAX_FAULTS && (SOURCE_COUNT >= COMMIT_QUORUM - 1 || (HAS_FOUR && SILENT_COUNT > 0)))
 #else
 #define IS_SHORT false
+#endif
+
+// Whether the merge takes the records of the joining members that have voted.
+#ifdef IGNORE_JOINING_HOLDER
+#define ASKS_JOINING_VOTERS false
+#else
+#define ASKS_JOINING_VOTERS (synced_count <= MAX_FAULTS)
 #endif
 
 #define CAN_MERGE (IS_SUFFICIENT || IS_EXHAUSTIVE || IS_SHORT)
@@ -98,7 +107,8 @@ active proctype check_rules() {
        :: restarted_count++; holding_source_count = holding_source_count + is_holder
        :: rolled_back_count < MAX_FAULTS -> rolled_back_count++; restarted_count++; rolled_back_source_count++
        :: emptied_count++; joining_count++
-       :: replaced_count < MAX_REPLACED -> replaced_count++; joining_count++
+       :: replaced_count < MAX_REPLACED -> replaced_count++; joining_count++;
+          has_joining_holder = has_joining_holder || is_holder
        :: lost_count++
        :: skip  // Silent, and not lost.
        fi;
@@ -110,6 +120,10 @@ active proctype check_rules() {
 
   // An acknowledged record survives any number of other faults.
   assert(!(CAN_MERGE && holder_count >= COMMIT_QUORUM) || holding_source_count > 0);
+
+  // If a joining holder answers, that does not rest on any restarted member, however many were rolled back.
+  assert(!(holder_count >= COMMIT_QUORUM && has_joining_holder) || ASKS_JOINING_VOTERS ||
+         synced_count > MEMBERS - holder_count);
 
   // It also survives the salvage of a group whose other members were given up, unless a survivor was rolled back.
   assert(!(SOURCE_COUNT >= MIN_SURVIVORS && holder_count >= COMMIT_QUORUM && rolled_back_count == 0) ||

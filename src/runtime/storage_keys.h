@@ -22,6 +22,7 @@ enum class KeySpace : char {
   kInventoryMark = 'I',
   kChangeJournal = 'J',
   kKeyIndex = 'K',
+  kVoteMarker = 'L',
   kFeedJournal = 'M',
   kNodeMetadata = 'N',
   kSegmentCheck = 'P',

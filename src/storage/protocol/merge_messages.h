@@ -45,6 +45,9 @@ struct MergeReply {
   // Set with `changed_keys` by a member that answers `ListChanges` and `FetchRecords`.
   std::optional<ChangeLogInfo> change_log;
   bool has_leased_predecessor = false;  // See `MapClient`. A joining member fills it in too.
+
+  // Of a joining member, without `accepts_joining`: it has given a last vote, so it may hold an acknowledged record.
+  bool has_voted = false;
 };
 
 // Asks for one page of records. If the page has `digest`, the reply leaves it out. Without `digest`, it is a copy.

@@ -544,8 +544,23 @@ Result<bool> RecordStore::has_sync_marker(MembershipInterval membership_interval
 }
 
 Result<std::optional<Epoch>> RecordStore::find_sync_marker(GroupId group) {
+  return find_marker(KeySpace::kSyncMarker, group);
+}
+
+void RecordStore::stage_vote_marker(Batch& batch, MembershipInterval membership_interval) const {
+  batch.writes_.put(make_storage_key(KeySpace::kVoteMarker, layout_.list_state_ids(membership_interval.group).front()),
+                    wire::encode(membership_interval.join_epoch));
+}
+
+Result<bool> RecordStore::has_vote_marker(MembershipInterval membership_interval) {
+  const Result<std::optional<Epoch>> join_epoch = find_marker(KeySpace::kVoteMarker, membership_interval.group);
+  if (!join_epoch.ok()) return join_epoch.status();
+  return *join_epoch == membership_interval.join_epoch;
+}
+
+Result<std::optional<Epoch>> RecordStore::find_marker(KeySpace space, GroupId group) {
   for (const GroupId id : layout_.list_state_ids(group)) {
-    const auto value = storage_.get(make_storage_key(KeySpace::kSyncMarker, id));
+    const auto value = storage_.get(make_storage_key(space, id));
     if (!value.ok()) return value.status();
     if (value->has_value()) return wire::decode<Epoch>(value->value_or(""));
   }

@@ -10,6 +10,7 @@
 #include "base/task.h"
 #include "runtime/runtime.h"
 #include "runtime/storage.h"
+#include "runtime/storage_keys.h"
 #include "storage/store/change_journal.h"
 #include "storage/store/group_layout.h"
 #include "storage/store/recent_changes.h"
@@ -197,6 +198,10 @@ class RecordStore {
   // The join epoch of the last membership interval in which the node has caught up in `group`.
   Result<std::optional<Epoch>> find_sync_marker(GroupId group);
 
+  // Records that the node has given the last vote of a commit before it had caught up in `membership_interval`.
+  void stage_vote_marker(Batch& batch, MembershipInterval membership_interval) const;
+  Result<bool> has_vote_marker(MembershipInterval membership_interval);
+
   // The first stored interval at or after `begin` that has a record.
   Result<std::optional<MembershipInterval>> find_membership_interval(MembershipInterval begin);
 
@@ -230,6 +235,7 @@ class RecordStore {
   Record track_mutation(Batch& batch, StagedKey key, const Record& record, bool is_new_key);
   void finish_mutation(const StagedKey& key, bool is_durable);
   void stage_confirmations(Batch& batch);
+  Result<std::optional<Epoch>> find_marker(KeySpace space, GroupId group);
   void stage_value(Batch& batch, MembershipInterval membership_interval, std::string_view key,
                    const Record& record) const;
   Result<Record> load_record(MembershipInterval membership_interval, std::string_view key, std::string_view value);

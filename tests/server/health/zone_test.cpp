@@ -267,6 +267,33 @@ TEST_F(UnfinishedCopyTest, AWriteIsReadableAfterTwoMoreLossesOnceTheirLeasesHave
   read_all_keys();
 }
 
+TEST_F(UnfinishedCopyTest, AWriteIsReadableAfterTwoMoreMembersHaveLostTheirRecords) {
+  write_keys(kStripeLayout);
+  for (const NodeId node : {1, 2}) replace_disks(node);
+  cluster_->heal_partitions();
+  run_for(15s);
+  read_all_keys();
+}
+
+TEST_F(UnfinishedCopyTest, NoReadIsOldIfOnlyTheRestartedJoiningHolderWasNotRolledBack) {
+  const std::vector<NodeId> holders = {1, 2, 4, 5, 7, 8};
+  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
+    cluster_->kill_process(cluster_->get_controller_process(index));
+  for (const NodeId node : holders) cluster_->save_disk_snapshot(node);
+  for (std::uint32_t key = 0; key < 20; ++key) expect_ok(client_->delete_key(key));
+  cluster_->kill_process(cluster_->get_gateway_process(0));
+  for (const NodeId node : holders) kill_node(node);
+  for (const NodeId node : {9, 10}) kill_node(node);
+  cluster_->heal_partitions();
+  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
+    expect_ok(cluster_->restart_process(cluster_->get_controller_process(index)));
+  for (const NodeId node : holders) restart_node(node, RestartDisk::kStale);
+  for (const NodeId node : {0, 3, 6, 9, 10}) restart_node(node);
+  expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0)));
+  run_for(15s);
+  for (std::uint32_t key = 0; key < 20; ++key) EXPECT_EQ(client_->read_key(key).value_or(1), history::kNoValue) << key;
+}
+
 using KnownIssueZone = ZoneTest;
 
 // The six other members store the record unconfirmed, and a read needs it on seven.

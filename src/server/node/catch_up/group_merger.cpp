@@ -407,6 +407,7 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
     purger_.adopt_purge_epoch(reply.purge_epoch, reply.tombstone_epoch);
     if (reply.state == MemberState::kJoining) {
       joining_nodes.push_back(node);
+      if (reply.has_voted) result.joining_voters.push_back(node);
     } else {
       result.replies.push_back(std::move(reply));
     }
@@ -431,6 +432,10 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
   membership.has_tracking_voters =
       result.replies.size() >= kReadQuorum - 1 && std::ranges::all_of(result.replies, &MergeReply::tracks_substitutes);
   if (!has_enough_sources()) co_await ask_migration_sources(request, joining_nodes, result);
+  // All sources may have been rolled back, so that only a joining member still has a record.
+  if (own_state != MemberState::kSynced && !sources.has_synced_holder()) {
+    if (Status status = co_await ask_joining_voters(request, joining_nodes, result); !status.ok()) co_return status;
+  }
   if (!membership.is_current || membership.group_epoch != request.group_epoch || membership.state != own_state)
     co_return absl::AbortedError("the group changed");
   const Group& group = map.groups[request.group];
@@ -439,7 +444,7 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
   const bool is_short =
       !has_enough_sources() && !can_salvage(group, membership, sources, result.start_time, replacement_count);
   if (is_short && !sources.has_read_quorum()) membership.quorum_time = kNever;
-  if (is_short && !accepts_short_merge(membership, result, up_nodes.size()))
+  if (is_short && !accepts_short_merge(membership, result, joining_nodes, up_nodes.size()))
     co_return absl::UnavailableError("too few members answered");
   if (own_state != MemberState::kSynced && sources.may_have_earlier_quorum())
     co_return absl::UnavailableError("earlier processes of the members may still serve reads");
@@ -458,18 +463,44 @@ template Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership&
 // In a finalized cluster, a read returns only records that a commit quorum has had. See spec/catch_up.pml, and
 // spec/read_quorum.pml for the leases.
 bool GroupMerger::accepts_short_merge(const Membership& membership, const Answers& answers,
-                                      std::size_t silent_up_count) {
+                                      const std::vector<NodeId>& joining_nodes, std::size_t silent_up_count) {
   const SourceCount& sources = answers.sources;
   if (!node_.maps.get_map().is_upgrade_finalized() || membership.is_synced() || !sources.has_synced_holder())
     return false;
   if (sources.get_source_count() >= kCommitQuorum - 1) return true;
-  // Two silent members end the wait by going out.
-  if (sources.get_silent_count() <= kMaxFaultCount) return false;
+  // Beside two absent members, the merge waits for their loss, unless a write has relied on a joining member.
+  const ClusterMap& map = node_.maps.get_map();
+  const Group& group = map.groups[membership.membership_interval.group];
+  const std::size_t replaced_count = std::ranges::count_if(group.backfills, [&](const Backfill& backfill) {
+    return !map.is_disk_up(backfill.source) && std::ranges::count(joining_nodes, group.disks[backfill.slot].node) > 0;
+  });
+  const bool has_joining_voter =
+      !answers.joining_voters.empty() || (membership.state == MemberState::kJoining &&
+                                          node_.records.has_vote_marker(membership.membership_interval).value_or(false));
+  const std::size_t silent_count = sources.get_silent_count();
+  if (silent_count == 0 || (silent_count + replaced_count <= kMaxFaultCount && !has_joining_voter)) return false;
   // The five other members of an earlier group epoch can serve reads until the lease of one has ended.
   if (sources.get_count(MemberState::kSynced) < kReadQuorum - 1 || silent_up_count > 0) return false;
   auto& [group_epoch, start_time] = lease_wait_starts_[membership.membership_interval.group];
   if (std::exchange(group_epoch, membership.group_epoch) != membership.group_epoch) start_time = node_.runtime.now();
   return answers.start_time - start_time >= kLeaseWaitTime;
+}
+
+template <typename Request>
+Task<Status> GroupMerger::ask_joining_voters(Request request, const std::vector<NodeId>& joining_nodes,
+                                             Answers& answers) {
+  PageCalls<Request> calls(node_.maps, request.group);
+  request.accepts_joining = true;
+  for (const NodeId node : answers.joining_voters) {
+    if (std::ranges::count(joining_nodes, node) > 0) calls.start_call(node, node, request);
+  }
+  while (calls.has_pending_calls()) {
+    auto outcome = co_await calls.wait_for_outcome(calls.extend_timeout(kPageTimeout));
+    if (!outcome || !outcome->result.ok())
+      co_return absl::UnavailableError("a joining member that has voted did not send its records");
+    answers.replies.emplace_back(std::move(*outcome->result)).state = MemberState::kJoining;
+  }
+  co_return absl::OkStatus();
 }
 
 template <typename Request>

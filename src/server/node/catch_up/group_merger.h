@@ -64,6 +64,7 @@ class GroupMerger {
     bool is_partial = false;                                    // A member that is not lost has not answered.
     std::optional<std::size_t> first_represented_index;  // The later `replies` are for the slots of joining members.
     bool has_stopped_early = false;                      // The merge has not waited for every responsive member.
+    std::vector<NodeId> joining_voters;                  // The other joining members that have given a last vote.
     TimePoint start_time;
     Epoch settled_epoch = 0;
     // From before the requests were sent: only then does the absence of a record mean that it was collected.
@@ -128,7 +129,12 @@ class GroupMerger {
 
   // Whether a merge that lacks a read quorum can go on all the same. `silent_up_count` members are up and have not
   // answered.
-  bool accepts_short_merge(const Membership& membership, const Answers& answers, std::size_t silent_up_count);
+  bool accepts_short_merge(const Membership& membership, const Answers& answers,
+                           const std::vector<NodeId>& joining_nodes, std::size_t silent_up_count);
+
+  // Adds the records of those `answers.joining_voters` that are in `joining_nodes`. Fails unless all of them answer.
+  template <typename Request>
+  Task<Status> ask_joining_voters(Request request, const std::vector<NodeId>& joining_nodes, Answers& answers);
 
   // Adds the migration sources that represent the slots of `joining_nodes` to `answers`, and removes those nodes. Their
   // own records are added too, because they may have voted.

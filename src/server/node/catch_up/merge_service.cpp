@@ -99,8 +99,10 @@ Result<MergeReply> MergeService::answer_request(const Request& request) {
   if (!source.ok()) return source.status();
   const auto [membership_interval, state] = *source;
   const bool has_leased_predecessor = node_.maps.has_leased_predecessor();
-  if (state == MemberState::kJoining && !request.accepts_joining)
-    return MergeReply{.has_leased_predecessor = has_leased_predecessor};
+  if (state == MemberState::kJoining && !request.accepts_joining) {
+    return MergeReply{.has_leased_predecessor = has_leased_predecessor,
+                      .has_voted = node_.records.has_vote_marker(membership_interval).value_or(true)};
+  }
   MergeReply reply{
       .state = state,
       .settled_epoch = node_.get_settled_epoch(),

@@ -288,6 +288,8 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
   } else if (confirms_record && request.record.version == latest->version && !latest->is_confirmed) {
     node_.records.stage_confirmation(batch, membership_interval, request.key, request.record);
   }
+  if (request.is_last_vote && (*member)->state == MemberState::kJoining && node_.maps.get_map().is_upgrade_finalized())
+    node_.records.stage_vote_marker(batch, membership_interval);
   if (confirms_deletion(request, **member, *latest)) RecordStore::stage_unlisting(batch, request.key);
   if (confirms_record) node_.unconfirmed_records.erase_entry(request.key, request.record.version);
   node_.records.write_batch(std::move(batch), [this, key_location, is_newer, responder,
