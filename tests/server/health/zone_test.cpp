@@ -290,8 +290,8 @@ TEST_F(UnfinishedCopyTest, NoReadIsOldIfOnlyTheRestartedJoiningHolderWasNotRolle
   for (const NodeId node : holders) restart_node(node, RestartDisk::kStale);
   for (const NodeId node : {0, 3, 6, 9, 10}) restart_node(node);
   expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0)));
-  run_for(15s);
-  for (std::uint32_t key = 0; key < 20; ++key) EXPECT_EQ(client_->read_key(key).value_or(1), history::kNoValue) << key;
+  ASSERT_TRUE(wait_until([&] { return client_->read_key(0).ok(); }));
+  for (std::uint32_t key = 0; key < 20; ++key) EXPECT_EQ(client_->read_key(key).value(), history::kNoValue) << key;
 }
 
 using KnownIssueZone = ZoneTest;

@@ -432,10 +432,8 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
   membership.has_tracking_voters =
       result.replies.size() >= kReadQuorum - 1 && std::ranges::all_of(result.replies, &MergeReply::tracks_substitutes);
   if (!has_enough_sources()) co_await ask_migration_sources(request, joining_nodes, result);
-  // All sources may have been rolled back, so that only a joining member still has a record.
-  if (own_state != MemberState::kSynced && !sources.has_synced_holder()) {
-    if (Status status = co_await ask_joining_voters(request, joining_nodes, result); !status.ok()) co_return status;
-  }
+  if (Status status = co_await ask_joining_voters(request, own_state, joining_nodes, result); !status.ok())
+    co_return status;
   if (!membership.is_current || membership.group_epoch != request.group_epoch || membership.state != own_state)
     co_return absl::AbortedError("the group changed");
   const Group& group = map.groups[request.group];
@@ -449,16 +447,22 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
   if (own_state != MemberState::kSynced && sources.may_have_earlier_quorum())
     co_return absl::UnavailableError("earlier processes of the members may still serve reads");
   result.is_partial = is_short || sources.get_source_count() + joining_nodes.size() + lost_nodes.size() < kGroupSize;
-  if (sources.get_source_count() + (own_state == MemberState::kJoining ? 1 : 0) < kCommitQuorum)
-    short_groups_.insert(request.group);
-  if (own_state != MemberState::kJoining)
-    result.voted_epochs.push_back(voted_epochs_.get_epochs(request.group, own_state));
-  append_voted_epochs(result.replies, result.voted_epochs);
-  if (sources.get_count(MemberState::kSynced) < kGroupSize) result.settled_epoch = 0;
+  finish_answers(membership, result);
   co_return result;
 }
 
 template Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membership, FetchRecords request);
+
+void GroupMerger::finish_answers(const Membership& membership, Answers& answers) {
+  const GroupId group = membership.membership_interval.group;
+  const SourceCount& sources = answers.sources;
+  if (sources.get_source_count() + (membership.state == MemberState::kJoining ? 1 : 0) < kCommitQuorum)
+    short_groups_.insert(group);
+  if (membership.state != MemberState::kJoining)
+    answers.voted_epochs.push_back(voted_epochs_.get_epochs(group, membership.state));
+  append_voted_epochs(answers.replies, answers.voted_epochs);
+  if (sources.get_count(MemberState::kSynced) < kGroupSize) answers.settled_epoch = 0;
+}
 
 // In a finalized cluster, a read returns only records that a commit quorum has had. See spec/catch_up.pml, and
 // spec/read_quorum.pml for the leases.
@@ -474,9 +478,9 @@ bool GroupMerger::accepts_short_merge(const Membership& membership, const Answer
   const std::size_t replaced_count = std::ranges::count_if(group.backfills, [&](const Backfill& backfill) {
     return !map.is_disk_up(backfill.source) && std::ranges::count(joining_nodes, group.disks[backfill.slot].node) > 0;
   });
-  const bool has_joining_voter =
-      !answers.joining_voters.empty() || (membership.state == MemberState::kJoining &&
-                                          node_.records.has_vote_marker(membership.membership_interval).value_or(false));
+  const bool has_joining_voter = !answers.joining_voters.empty() ||
+                                 (membership.state == MemberState::kJoining &&
+                                  node_.records.has_vote_marker(membership.membership_interval).value_or(false));
   const std::size_t silent_count = sources.get_silent_count();
   if (silent_count == 0 || (silent_count + replaced_count <= kMaxFaultCount && !has_joining_voter)) return false;
   // The five other members of an earlier group epoch can serve reads until the lease of one has ended.
@@ -487,8 +491,9 @@ bool GroupMerger::accepts_short_merge(const Membership& membership, const Answer
 }
 
 template <typename Request>
-Task<Status> GroupMerger::ask_joining_voters(Request request, const std::vector<NodeId>& joining_nodes,
-                                             Answers& answers) {
+Task<Status> GroupMerger::ask_joining_voters(Request request, MemberState own_state,
+                                             const std::vector<NodeId>& joining_nodes, Answers& answers) {
+  if (own_state == MemberState::kSynced || answers.sources.has_synced_holder()) co_return absl::OkStatus();
   PageCalls<Request> calls(node_.maps, request.group);
   request.accepts_joining = true;
   for (const NodeId node : answers.joining_voters) {

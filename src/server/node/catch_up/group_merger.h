@@ -132,9 +132,14 @@ class GroupMerger {
   bool accepts_short_merge(const Membership& membership, const Answers& answers,
                            const std::vector<NodeId>& joining_nodes, std::size_t silent_up_count);
 
-  // Adds the records of those `answers.joining_voters` that are in `joining_nodes`. Fails unless all of them answer.
+  // Fills in the epochs of `answers`, and notes a round without a commit quorum.
+  void finish_answers(const Membership& membership, Answers& answers);
+
+  // If every holder among the sources may have been rolled back, adds the records of those `answers.joining_voters`
+  // that are in `joining_nodes`. Fails unless all of them answer.
   template <typename Request>
-  Task<Status> ask_joining_voters(Request request, const std::vector<NodeId>& joining_nodes, Answers& answers);
+  Task<Status> ask_joining_voters(Request request, MemberState own_state, const std::vector<NodeId>& joining_nodes,
+                                  Answers& answers);
 
   // Adds the migration sources that represent the slots of `joining_nodes` to `answers`, and removes those nodes. Their
   // own records are added too, because they may have voted.

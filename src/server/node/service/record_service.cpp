@@ -32,6 +32,12 @@ bool confirms_deletion(const CommitRecord& request, const Membership& member, co
          request.record.get_rank() >= latest.get_rank();
 }
 
+void mark_joining_vote(const NodeState& node, RecordStore::Batch& batch, const CommitRecord& request,
+                       const Membership& member) {
+  if (request.is_last_vote && member.state == MemberState::kJoining && node.maps.get_map().is_upgrade_finalized())
+    node.records.stage_vote_marker(batch, member.membership_interval);
+}
+
 }  // namespace
 
 RecordService::RecordService(NodeState node, ShardService& shards, Collector& collector, const TenantTable& tenants,
@@ -288,8 +294,7 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
   } else if (confirms_record && request.record.version == latest->version && !latest->is_confirmed) {
     node_.records.stage_confirmation(batch, membership_interval, request.key, request.record);
   }
-  if (request.is_last_vote && (*member)->state == MemberState::kJoining && node_.maps.get_map().is_upgrade_finalized())
-    node_.records.stage_vote_marker(batch, membership_interval);
+  mark_joining_vote(node_, batch, request, **member);
   if (confirms_deletion(request, **member, *latest)) RecordStore::stage_unlisting(batch, request.key);
   if (confirms_record) node_.unconfirmed_records.erase_entry(request.key, request.record.version);
   node_.records.write_batch(std::move(batch), [this, key_location, is_newer, responder,
