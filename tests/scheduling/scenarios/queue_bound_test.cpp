@@ -28,10 +28,13 @@ TEST(QueueBound, HoldsThroughAPauseOfSaturatedNodes) {
   SimulatedRun(*scenario).expect_exercised({"overload"});
 }
 
+// Only a pause exercises the promise, so it is never `kHeld` here.
 TEST(QueueBound, HoldsWhileEveryDiskRebuildsShards) {
-  const history::RunRecord record = run_scenario_file("overload/repair-queues.toml", 1);
-  const check::Verdict verdict = check::check_overload(check::RunView(record));
-  EXPECT_NE(verdict.status, check::PromiseStatus::kBroken) << verdict.message;  // Only a pause exercises it.
+  for (int seed = 1; seed <= 3; ++seed) {
+    const history::RunRecord record = run_scenario_file("overload/repair-queues.toml", seed);
+    const check::Verdict verdict = check::check_overload(check::RunView(record));
+    EXPECT_NE(verdict.status, check::PromiseStatus::kBroken) << "seed " << seed << ": " << verdict.message;
+  }
 }
 
 }  // namespace
