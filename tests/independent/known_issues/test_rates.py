@@ -7,7 +7,7 @@ import re
 import time
 import unittest
 
-from harness import (HOST, KIB, MIB, S3_PORT, S3Client, TmpfsTest, require_condition, run_nft,
+from harness import (HOST, KIB, MIB, S3_PORT, S3Client, TmpfsTest, expect_failure, require_condition, run_nft,
                      run_program)
 from load import WINDOW_DURATION, Load, count_by_window, start_load
 
@@ -88,7 +88,8 @@ class RateTest(TmpfsTest):
         self.assert_reservations_hold(lambda: cluster.cut_links(["gateway-1"], [sequencer]),
                                       [(start_load(self, client, "GET", paths, 200), 1, 600 - 5)])
 
-    def test_gold_keeps_its_reservation_beside_reconstructed_ranges(self):
+    def assert_rates_beside_reconstructed_ranges(self, bronze_rate):
+        """Gold must keep its reservation, and bronze `bronze_rate` of its 620 units/s."""
         cluster = self.start_disks(20)
         bronze, gold = cluster.add_tenant(name="bronze"), cluster.add_tenant(name="gold")
         paths = bronze.put_objects("/bucket/", 1000, 96 * KIB)
@@ -96,11 +97,20 @@ class RateTest(TmpfsTest):
         self.set_tenant("gold", "gold", 150)
         requests = [bronze.encode_request_head("GET", path, fields={"range": f"bytes={offset}-{offset + KIB - 1}"})
                     for path in paths for offset in range(0, 96 * KIB, 16 * KIB)]
-        Load(self, lambda: random.choice(requests), 400)
+        reads = Load(self, lambda: random.choice(requests), 400)
         writes = start_load(self, gold, "PUT", make_paths("", 2000), 60, bytes(SMALL_SIZE))
         self.assert_reservations_hold(lambda: cluster.kill_processes(["node-2", "node-5"]),
-                                      [(writes, SMALL_WRITE_PRICE, 150)])
-        status = cluster.run_command("status")  # Bronze's reservation would need 114% of the disks' time.
+                                      [(reads, self.get_shard_price(96 * KIB), bronze_rate),
+                                       (writes, SMALL_WRITE_PRICE, 150)])
+
+    @expect_failure
+    def test_reservations_hold_beside_reconstructed_ranges(self):
+        self.assert_rates_beside_reconstructed_ranges(620)
+
+    def test_only_bronze_is_shed_beside_reconstructed_ranges(self):
+        # What fits into 80% of the capacity of 1,000 after gold, if a sixth of the ranges takes six reads.
+        self.assert_rates_beside_reconstructed_ranges((800 - 150) / (11 / 6))
+        status = self.cluster.run_command("status")
         self.assertEqual((status["scarce_resources"], status["shedding"][-1]), (["reconstruction"], "bronze"))
 
     def download_during_class_removal(self, classes, *tenant_flags):
