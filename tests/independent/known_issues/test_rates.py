@@ -110,7 +110,7 @@ class RateTest(TmpfsTest):
     def test_only_bronze_is_shed_beside_reconstructed_ranges(self):
         # What fits into 80% of the capacity of 1,000 after gold, if a sixth of the ranges takes six reads.
         self.assert_rates_beside_reconstructed_ranges((800 - 150) / (11 / 6))
-        status = self.cluster.run_command("status")
+        status = self.cluster.get_status()
         self.assertEqual((status["scarce_resources"], status["shedding"][-1]), (["reconstruction"], "bronze"))
 
     def download_during_class_removal(self, classes, *tenant_flags):
