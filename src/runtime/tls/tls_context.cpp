@@ -4,6 +4,7 @@
 #include <openssl/err.h>
 #include <openssl/pem.h>
 
+#include <algorithm>
 #include <array>
 
 #include "base/check.h"
@@ -16,15 +17,30 @@ Status make_load_error(std::string_view description, const std::string& file) {
       fmt::format("cannot load the TLS {} \"{}\": {}", description, file, take_tls_error()));
 }
 
-// An authority needs no revocation list, and an outdated one still revokes what it names. Otherwise its expiry would
-// end all new connections of the cluster.
-int tolerate_missing_revocation_list(int is_valid, X509_STORE_CTX* context) {
-  const int error = X509_STORE_CTX_get_error(context);
-  if (error != X509_V_ERR_UNABLE_TO_GET_CRL && error != X509_V_ERR_CRL_HAS_EXPIRED &&
-      error != X509_V_ERR_CRL_NOT_YET_VALID)
-    return is_valid;
-  X509_STORE_CTX_set_error(context, X509_V_OK);
-  return 1;
+// Whether a revocation list that the issuer has signed names the current certificate of `context`.
+bool is_revoked(X509_STORE_CTX* context) {
+  X509* certificate = X509_STORE_CTX_get_current_cert(context);
+  STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(context);
+  const X509* issuer =
+      sk_X509_value(chain, std::min(X509_STORE_CTX_get_error_depth(context) + 1, sk_X509_num(chain) - 1));
+  STACK_OF(X509_CRL)* lists = X509_STORE_CTX_get1_crls(context, X509_get_issuer_name(certificate));
+  bool is_listed = false;
+  ERR_set_mark();  // The list of another authority with the same name fails the verification.
+  for (int index = 0; !is_listed && index < sk_X509_CRL_num(lists); ++index) {
+    X509_CRL* list = sk_X509_CRL_value(lists, index);
+    is_listed =
+        X509_CRL_get0_by_cert(list, nullptr, certificate) == 1 && X509_CRL_verify(list, X509_get0_pubkey(issuer)) == 1;
+  }
+  ERR_pop_to_mark();
+  sk_X509_CRL_pop_free(lists, X509_CRL_free);
+  return is_listed;
+}
+
+// X509_V_FLAG_CRL_CHECK would require a current list of each authority, and would apply only one list per issuer name.
+int reject_revoked_certificate(int is_valid, X509_STORE_CTX* context) {
+  if (is_valid != 1 || !is_revoked(context)) return is_valid;
+  X509_STORE_CTX_set_error(context, X509_V_ERR_CERT_REVOKED);
+  return 0;
 }
 
 }  // namespace
@@ -39,7 +55,6 @@ Result<TlsContext> load_tls_context(const TlsFiles& files) {
   if (!files.ca_file.empty() && SSL_CTX_load_verify_file(context.get(), files.ca_file.c_str()) != 1) {
     return make_load_error("CA file", files.ca_file);
   }
-  X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context.get()), X509_V_FLAG_CRL_CHECK | X509_V_FLAG_CRL_CHECK_ALL);
   if (files.certificate_file.empty() && files.key_file.empty()) return context;
   if (SSL_CTX_use_certificate_chain_file(context.get(), files.certificate_file.c_str()) != 1) {
     return make_load_error("certificate file", files.certificate_file);
@@ -66,7 +81,7 @@ Status check_certificate_period(const std::string& file) {
 
 // An empty `host` would turn the comparison off, and no certificate is issued for "?".
 void expect_tls_host(SSL& session, const std::string& host) {
-  SSL_set_verify(&session, SSL_VERIFY_PEER, tolerate_missing_revocation_list);
+  SSL_set_verify(&session, SSL_VERIFY_PEER, reject_revoked_certificate);
   if (host.empty() || SSL_set1_host(&session, host.c_str()) != 1) SSL_set1_host(&session, "?");
 }
 

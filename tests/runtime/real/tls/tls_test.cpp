@@ -317,6 +317,23 @@ TEST_P(RevocationListTest, RefusesARevokedCertificate) {
 
 TEST_P(RevocationListTest, AcceptsAnotherCertificate) { EXPECT_TRUE(check_echo_with_list(/*revoked_serial=*/2).ok()); }
 
+TEST_F(TlsTest, AppliesAnExpiredRevocationListBesideACurrentOne) {
+  const TlsFiles files = create_files("cluster");
+  append_revocation_list(files, /*revoked_serial=*/2, /*day_count=*/30);
+  append_revocation_list(files, /*revoked_serial=*/1, /*day_count=*/-30);
+  ASSERT_TRUE(runtime.enable_tls(files).ok() && client_runtime.get_network().enable_tls(files).ok());
+  EXPECT_TRUE(absl::IsUnavailable(check_echo(client)));
+}
+
+TEST_F(TlsTest, IgnoresTheRevocationListOfAnotherAuthorityWithTheSameName) {
+  const TlsFiles files = create_files("cluster");
+  TlsFiles other_files = create_files("other");
+  other_files.ca_file = files.ca_file;
+  append_revocation_list(other_files, /*revoked_serial=*/1, /*day_count=*/30);
+  ASSERT_TRUE(runtime.enable_tls(files).ok() && client_runtime.get_network().enable_tls(files).ok());
+  EXPECT_TRUE(check_echo(client).ok());
+}
+
 TEST_F(TlsTest, RefusesACertificateForAnotherHost) {
   const TlsFiles files = create_files("cluster");
   ASSERT_TRUE(runtime.enable_tls(files).ok() && client_runtime.get_network().enable_tls(files).ok());
