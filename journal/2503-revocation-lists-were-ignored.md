@@ -4,7 +4,7 @@
 
 ## Fix
 The flag is always set. OpenSSL would then refuse every certificate whose authority has no list, or an expired one, so the verification tolerates those errors. An expired list still revokes what it names.
-No setting was added. The lists are read at the start, like the certificates.
+[2520](2520-two-regressions-of-this-streams-fixes.md) replaced the flag. No setting was added. The lists are read at the start, like the certificates.
 
 **Test.** `RevocationListTest.RefusesARevokedCertificate` fails without the flag, for a current and for an expired list. It ran on internal connections; those to etcd use the same context, and were not tested with a list.
 
