@@ -14,3 +14,5 @@ A snapshot from an earlier process, for that reason. And one that lacks only wri
 **Cost.** 16 bytes for each node in the map, from the finalization on.
 
 **Test.** `ImportOrderTest.ASnapshotThatIsDeclaredLatest*` was an expected failure. It now also requires that the true last volume restores the group.
+
+`SplitTest.VolumesFromBeforeASplit*` had declared snapshots of the last processes to be the latest, which is now refused. It restarts the nodes after its snapshots, and keeps its assertions.

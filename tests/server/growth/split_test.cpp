@@ -208,6 +208,11 @@ TEST_F(SplitTest, VolumesFromBeforeASplitRestoreGroupsThatLostAllMembers) {
   std::vector<SimDisk> volumes;
   volumes.reserve(kGroupSize);
   for (NodeId node = 0; node < kGroupSize; ++node) volumes.push_back(cluster_->get_node_disk(node));
+  // A snapshot of a node's last process would restore no slot, because its write count shows that it is not the latest.
+  for (NodeId node = 0; node < kGroupSize; ++node) {
+    expect_ok(cluster_->restart_process(cluster_->get_node_process(node)));
+    expect_whole();
+  }
   split_groups(2);
   expect_ok(cluster_->restart_process(cluster_->get_gateway_process(0)));
   for (NodeId node = 0; node < kGroupSize; ++node) kill_node(node);

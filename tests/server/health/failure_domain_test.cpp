@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <gmock/gmock.h>
 
 #include "control/client/map_client.h"
@@ -144,6 +146,28 @@ TEST_F(FailureDomainTest, WritesWaitForTheNinthShardOfANodeBehindASaturatedLink)
   for (std::uint32_t index = 0; index < 8; ++index) tasks.spawn(write_objects(4 * index));
   ASSERT_TRUE(wait_until([&] { return write_count == 32; }));
   EXPECT_EQ(unprotected_count, 0);
+}
+
+using KnownIssueSlowRack = FailureDomainTest;
+
+TEST_F(KnownIssueSlowRack, WritesThatSaturateTheOnlyLinkForTheirNinthShardSucceed) {
+  start_in_racks(9, 3);
+  cluster_->get_node_process(0).set_link_capacity({.bits_per_second = 20e6});
+  constexpr int kWriteCount = 160;
+  int finished_count = 0;
+  int failure_count = 0;
+  const auto write_object = [&](int key) -> Task<> {
+    const Layout layout = Layout::for_size(kStripeSize);
+    const auto writer = co_await get_objects().create_object(make_context(), std::to_string(key) + "-large", layout);
+    Status status = writer.status();
+    if (status.ok()) status = co_await (*writer)->write_stripe(0, Bytes(layout.size, 'x'), get_deadline());
+    failure_count += status.ok() ? 0 : 1;
+    ++finished_count;
+  };
+  TaskScope tasks;
+  for (int key = 0; key < kWriteCount; ++key) tasks.spawn(write_object(key));
+  ASSERT_TRUE(wait_until([&] { return finished_count == kWriteCount; }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
 }
 
 TEST_F(FailureDomainTest, WritesWaitOnlyASecondForASilentNodeWithoutAController) {
