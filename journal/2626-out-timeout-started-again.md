@@ -1,6 +1,6 @@
 # `out_timeout` started again (J33)
 
-**Found by** the `realistic` campaign, in seed 100636 ([1800](1800-repair-floor-on-slow-disks.md)). Two nodes died during a pause of the controllers, and a third paused for 5 s. Their repair started over 10 s late.
+**Found by** the `realistic` campaign, in seed 100636 ([1800](1800-the-floors-debt-on-slow-disks.md)). Two nodes died during a pause of the controllers, and a third paused for 5 s. Their repair started over 10 s late.
 
 ## Cause
 
