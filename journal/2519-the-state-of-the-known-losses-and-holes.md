@@ -1,6 +1,7 @@
 # The state of the losses, wrong answers and holes of 0.7.0
 
 The L rows are those of the known issues at abdb1ea4, and the J entries those of the survey of its known bugs. A proof counts as *checked* only where an independent check has accepted it.
+That check came later, and rejected some of these proofs: [2663](2663-the-check-of-the-proofs.md) has its verdicts.
 
 | Id | Bug | State | Evidence | Expected failure |
 |---|---|---|---|---|

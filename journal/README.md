@@ -783,3 +783,83 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [2450](2450-no-mac-covered-the-release-number.md) No MAC covered the release number (J18)
 - [2451](2451-the-list-of-earlier-dates-was-incomplete.md) The list of a key's earlier dates was incomplete
 - [2470](2470-aes-gcm-message-without-a-tag.md) An AES-GCM message without a tag
+- [2500](2500-one-date-cannot-serve-syncs-and-validators.md) One date cannot serve both syncs and validators (clients-1, J12)
+- [2501](2501-a-doubtful-clock-delays-expiry.md) With two racks, a shared wrong clock expired objects early (L3)
+- [2502](2502-a-sigv2-parameter-could-be-removed.md) The holder of a SigV2 URL could remove a parameter (J15)
+- [2503](2503-revocation-lists-were-ignored.md) Revocation lists were ignored, and the rest of J17 and J18
+- [2504](2504-a-first-quota-missed-30-seconds.md) A first quota missed 30 s of writes (L6)
+- [2505](2505-three-sides-of-a-quota.md) Three sides can exceed a quota (L4, L5)
+- [2506](2506-a-reminder-for-an-unseen-manifest.md) The checks of a manifest ended with its gateway (J20)
+- [2507](2507-the-state-was-ok-beside-slowed-disks.md) The state was `ok` although slowed disks left a reservation unserved (J42)
+- [2508](2508-no-rack-was-named-after-a-loss.md) No rack was named just after the loss of a substitute (J42)
+- [2509](2509-the-scrub-read-cached-shards-of-the-index.md) The scrub read the index's shards from the caches
+- [2510](2510-an-import-left-aborted-uploads-open.md) An import left aborted uploads open (J13)
+- [2511](2511-a-known-snapshot-restored-a-slot.md) A snapshot passed for a node's last state (J13)
+- [2512](2512-unconfirmed-conditional-puts.md) A returning node erased an unconfirmed conditional PUT (L1)
+- [2513](2513-a-late-node-lost-a-racks-protection.md) Writes did not wait for a late node that a rack needed (record-1)
+- [2514](2514-a-needed-late-holder-was-given-up.md) The last check gave up a late holder that the write needed (record-2)
+- [2515](2515-an-import-filled-a-new-public-bucket.md) An import put a deleted bucket's objects into its public successor (tools-4)
+- [2516](2516-a-private-acl-without-the-class.md) A public bucket accepted the private ACL while its class was missing (tools-6)
+- [2517](2517-four-attempts-that-failed.md) Four attempts that failed (J5, J7, J13, J15)
+- [2518](2518-proofs-for-clocks-copies-and-old-releases.md) What no protocol can decide (J1, J6, J10, J11, J14, J19)
+- [2519](2519-the-state-of-the-known-losses-and-holes.md) The state of the losses, wrong answers and holes of 0.7.0
+- [2520](2520-two-regressions-of-this-streams-fixes.md) Two regressions of the fixes of 2503 and 2513
+- [2530](2530-one-device-stopped-its-node.md) The event loop waited for one disk's device
+- [2531](2531-slow-errors-counted-as-progress.md) Slow errors counted as progress
+- [2532](2532-index-scans-on-the-event-loop.md) Scans of the index held the event loop
+- [2533](2533-a-flood-of-listings.md) A flood of listings took healthy nodes down
+- [2560](2560-nodes-of-0.6.0-seemed-to-have-prepared-a-recovery.md) Nodes of 0.6.0 seemed to have prepared a recovery (operations-2)
+- [2561](2561-no-return-to-0.6.0-after-a-loss-of-etcd.md) No return to 0.6.0 after a loss of etcd (operations-7)
+- [2562](2562-an-incarnation-lost-its-id.md) An incarnation lost its id after 256 terms (operations-12)
+- [2563](2563-a-snapshot-of-etcd-newer-than-the-volumes.md) A snapshot of etcd that is newer than the volumes (operations-4)
+- [2564](2564-an-abandonment-needed-the-slots-that-it-frees.md) An abandonment needed the slots that it frees (operations-5)
+- [2565](2565-two-regressions-of-recoveries-with-a-later-backup.md) Two regressions of recoveries with a later backup (tools-2, tools-3)
+- [2566](2566-rollouts-lost-track-of-their-commands.md) Rollouts lost track of their commands and of their maintenance (operations-11)
+- [2567](2567-a-restarted-controller-forgot-the-downtime.md) A restarted controller forgot how long a node was down
+- [2568](2568-a-class-counted-as-a-tenant.md) A class counted as a tenant (operations-16, access-13)
+- [2569](2569-the-config-check-ignored-a-certificates-dates.md) The config check ignored a certificate's dates (operations-17)
+- [2570](2570-a-deposed-leader-refused-its-successors-nodes.md) A deposed leader refused its successor's nodes
+- [2571](2571-nodes-that-were-given-up-could-not-return.md) Nodes that a recovery had given up could not return
+- [2572](2572-idle-tenants-filled-a-gateways-memory.md) Idle tenants filled a gateway's memory (limits-7)
+- [2573](2573-four-holes-in-the-fixes-of-restores-and-rollouts.md) Four holes in the fixes of restores and rollouts (fixops-1 to fixops-4)
+- [2574](2574-a-kept-tenant-had-its-revoked-keys.md) A kept tenant had its revoked keys again (fixops-5, fixops-6)
+- [2590](2590-temporary-members-blocked-each-other.md) Temporary members blocked each other, or were never appointed
+- [2591](2591-one-rack-limit-for-all-zones.md) A zone with one rack raised the rack limit of the others
+- [2592](2592-a-power-loss-made-every-member-scan.md) A power loss made every member scan its records
+- [2593](2593-the-copy-of-the-records-flooded-a-slow-link.md) The copy of the records flooded a slow link
+- [2594](2594-writes-waited-for-a-joining-members-copy.md) Writes waited for a joining member's copy
+- [2595](2595-two-flapping-nodes.md) Two flapping nodes, or a new leader, ended a hold
+- [2596](2596-the-endpoints-lagged-a-stopped-node.md) The endpoints lagged a stopped node, and a checker lagged the status
+- [2597](2597-membership-issues-that-stay-open.md) Issues of membership and catching up that stay open
+- [2620](2620-requests-expired-at-the-end-of-a-burst.md) Requests expired at the end of a burst (R9)
+- [2621](2621-the-queue-bound-was-divided-equally.md) The queue bound was divided equally, and first requests had none (R5, J28)
+- [2622](2622-gateways-held-each-others-claims.md) Gateways held each other's claims (speed-2)
+- [2623](2623-a-flood-filled-the-queue-of-a-saturated-link.md) A flood filled the queue of a saturated link (speed-1)
+- [2624](2624-the-campaign-by-cause.md) The campaign by cause
+- [2625](2625-a-lossy-sequencer-was-never-left.md) A lossy sequencer was never left (J32)
+- [2626](2626-out-timeout-started-again.md) `out_timeout` started again (J33)
+- [2627](2627-empty-disks-in-the-capacity.md) Empty disks in the capacity (J31): an attempt that failed
+- [2650](2650-waits-that-ignored-the-deadline.md) Waits that ignored the deadline (record-13, record-14)
+- [2651](2651-anonymous-requests-delayed-their-tenant.md) Anonymous requests delayed other requests (access-10, access-11)
+- [2652](2652-a-removed-class-renumbered-the-others.md) A removed class renumbered the others (record-9, record-10)
+- [2653](2653-no-claim-enforced-a-class-limit.md) No claim enforced a class's limit (record-11, record-12)
+- [2654](2654-abandoned-writes-were-refunded.md) Abandoned writes were refunded (record-6)
+- [2655](2655-equal-shares-ignored-the-demand.md) Equal shares ignored the demand (record-7)
+- [2656](2656-decoded-ranges-overloaded-the-disks.md) Decoded ranges overloaded the disks (record-8)
+- [2657](2657-a-proposal-exceeded-the-limit-of-its-record.md) A proposal exceeded the limit of its record (s3-6, s3-7)
+- [2658](2658-changes-of-tags-timed-out-or-starved.md) Changes of tags timed out or starved (s3-8, s3-9)
+- [2659](2659-first-lifecycle-passes-started-late.md) First lifecycle passes started late (s3-11, s3-12)
+- [2660](2660-valid-lifecycle-requests-were-refused.md) Valid lifecycle requests were refused (s3-13)
+- [2661](2661-a-full-cluster-refused-an-abort.md) A full cluster refused an abort (tools-1)
+- [2662](2662-pages-that-contradicted-each-other.md) Pages that contradicted each other
+- [2663](2663-the-check-of-the-proofs.md) The check of the proofs
+- [2680](2680-a-completion-or-copy-beside-a-hot-key.md) A completion or a copy onto itself starved beside other writers
+- [2681](2681-a-download-outlasted-its-tombstone.md) The purge of a tombstone cut a download
+- [2682](2682-new-lifecycle-rules-had-no-owner.md) New lifecycle rules waited a day after the loss of their gateway
+- [2683](2683-why-an-upload-expired-late.md) Why `ExpiresAbandonedUploads` failed when the sweeps shifted (J46)
+- [2684](2684-a-late-request-was-charged-a-whole-pause.md) A request sent at the end of a pause was charged the whole pause
+- [2685](2685-control-characters-in-listings.md) Control characters in listings
+- [2686](2686-classes-shared-buffers-and-connections.md) A class's slow uploads took the buffers of its tenant's other classes (R18)
+- [2687](2687-lookups-without-a-quorum-filled-the-window.md) Lookups without a quorum stalled other tenants
+- [2688](2688-a-408-before-an-idle-close.md) A 408 before the close of an idle connection made clients fail
+- [2689](2689-charging-a-write-before-its-commit.md) Charging a write's limit before its commit broke reservations
