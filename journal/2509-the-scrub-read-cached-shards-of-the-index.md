@@ -9,3 +9,4 @@ RocksDB has direct reads only for a whole database. So each disk's pass first ev
 **Cost.** Such a node's cache of shards is cold after the start of each scrub. A node whose shards are all in logs evicts nothing.
 
 **Tests.** `ScrubberTest.FindsDamageOfAShardInTheIndex*` fails without the call. `LargeValuesTest.AnEvictedValue*` counts the blocks that the real storage reads. No real device was damaged.
+That test failed in 30 of 400 runs on a loaded machine. `mincore` showed the cause: a compaction after the opening read and wrote the table during the eviction. The test now repeats the eviction until that has ended.

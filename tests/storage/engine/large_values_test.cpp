@@ -12,6 +12,7 @@
 #include <sys/vfs.h>
 
 #include <fstream>
+#include <thread>
 
 #include "base/checksum.h"
 #include "storage/engine/rocks_storage.h"
@@ -214,12 +215,19 @@ TEST_F(LargeValuesTest, AnEvictedValueIsReadFromTheDevice) {
   reopen_storage();
   for (const Bytes key : {"key1", "small50"}) {
     ASSERT_TRUE(read_value(key, /*allows_file_range=*/false)->has_value());
-    bool is_evicted = false;
-    storage->evict_range(key, key + '\0', [&] { is_evicted = true; });
-    run_until([&] { return is_evicted; });
-    const auto block_count = count_input_blocks(RUSAGE_SELF);
-    EXPECT_TRUE(read_value(key, /*allows_file_range=*/false)->has_value());
-    EXPECT_GT(count_input_blocks(RUSAGE_SELF), block_count) << key;
+    // The compaction that follows the opening caches its files again until it ends. Without an eviction, no attempt
+    // reads a block.
+    bool has_read_device = false;
+    for (int attempt = 0; attempt < 1000 && !has_read_device; ++attempt) {
+      if (attempt > 0) std::this_thread::sleep_for(10ms);
+      bool is_evicted = false;
+      storage->evict_range(key, key + '\0', [&] { is_evicted = true; });
+      run_until([&] { return is_evicted; });
+      const auto block_count = count_input_blocks(RUSAGE_SELF);
+      ASSERT_TRUE(read_value(key, /*allows_file_range=*/false)->has_value());
+      has_read_device = count_input_blocks(RUSAGE_SELF) > block_count;
+    }
+    EXPECT_TRUE(has_read_device) << key;
   }
 }
 
