@@ -13,6 +13,9 @@
 **Fix.** A grant counts for the tenant while the tenant can get it. Otherwise the class may take one grant, or a part of that eighth in proportion to its rate. The rate is the one that the CPU scheduler uses:
 the class's reservation, and an equal part of what the classes leave of the tenant's. It applies to buffers in both protocols, and to S3 connections.
 
+**A regression (fixlast-1).** The independent check of the fixes found that small uploads of one class starved the large requests of another: each freed piece went to whichever queue's head fitted.
+Only the class whose turn it is may now take a grant of its tenant. `TenantBudgetTest.ALargeRequestGetsItsTurn*` fails without that.
+
 **Cost.** A reserved tenant with classes can hold a first grant for each. Under pressure, fewer small tenants then find room in that eighth. Their guarantees are unchanged.
 
 **Open.** The classes of a tenant without a reservation only take turns when memory is released (`KnownIssueTenantBudget.*`). Native connections are not divided.

@@ -1,6 +1,7 @@
 #include "scheduling/resources/tenant_budget.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
 
@@ -96,8 +97,8 @@ bool TenantBudget::can_grant_to_class(BudgetAccount account, std::uint64_t amoun
                                  static_cast<double>(total_amount) * rate / config_.reservations->get_total();
 }
 
-std::optional<BudgetAccount> TenantBudget::select_holder(BudgetAccount account, std::uint64_t amount) {
-  if (const TenantId tenant = get_budget_tenant(account); can_grant(tenant, amount)) return tenant;
+std::optional<BudgetAccount> TenantBudget::select_holder(BudgetAccount account, std::uint64_t amount, bool has_turn) {
+  if (const TenantId tenant = get_budget_tenant(account); has_turn && can_grant(tenant, amount)) return tenant;
   return can_grant_to_class(account, amount) ? std::optional(account) : std::nullopt;
 }
 
@@ -111,9 +112,13 @@ TenantBudget::Grant TenantBudget::make_grant(BudgetAccount account, std::uint64_
 }
 
 TenantBudget::Grant TenantBudget::try_acquire_grant(BudgetAccount account, std::uint64_t amount) {
-  const auto queue = std::ranges::find(queues_, account, &Queue::account);
-  if (queue != queues_.end() && !queue->waiters.empty()) return {};
-  const std::optional<BudgetAccount> holder = select_holder(account, amount);
+  bool has_turn = true;
+  for (const Queue& queue : queues_) {
+    if (queue.waiters.empty() || get_budget_tenant(queue.account) != get_budget_tenant(account)) continue;
+    if (queue.account == account) return {};
+    has_turn = false;
+  }
+  const std::optional<BudgetAccount> holder = select_holder(account, amount, has_turn);
   return holder ? make_grant(*holder, amount) : Grant();
 }
 
@@ -180,8 +185,10 @@ void TenantBudget::release_amount(BudgetAccount account, std::uint64_t amount) {
     std::erase_if(queues_, [](const Queue& queue) { return queue.waiters.empty(); });
     auto next = queues_.end();
     BudgetAccount next_holder = kAnonymousTenant;
+    absl::flat_hash_set<TenantId> waiting_tenants;
     for (auto queue = queues_.begin(); queue != queues_.end(); ++queue) {
-      const std::optional<BudgetAccount> holder = select_holder(queue->account, select_waiter(*queue).amount);
+      const bool has_turn = waiting_tenants.insert(get_budget_tenant(queue->account)).second;
+      const std::optional<BudgetAccount> holder = select_holder(queue->account, select_waiter(*queue).amount, has_turn);
       if (!holder || (next != queues_.end() && get_held_amount(*holder) >= get_held_amount(next_holder))) continue;
       next = queue;
       next_holder = *holder;

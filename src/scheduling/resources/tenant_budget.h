@@ -102,8 +102,9 @@ class TenantBudget {
   bool can_grant(TenantId tenant, std::uint64_t amount);
   bool can_grant_to_class(BudgetAccount account, std::uint64_t amount);
 
-  // Returns who would hold a grant that `account` asks for, or no value if it has to wait.
-  std::optional<BudgetAccount> select_holder(BudgetAccount account, std::uint64_t amount);
+  // Returns who would hold a grant that `account` asks for, or no value if it has to wait. The tenant holds it only
+  // if no other class of it has waited longer for its turn.
+  std::optional<BudgetAccount> select_holder(BudgetAccount account, std::uint64_t amount, bool has_turn);
   Grant make_grant(BudgetAccount account, std::uint64_t amount);
   void release_amount(BudgetAccount account, std::uint64_t amount);
   Waiter& select_waiter(Queue& queue) const;

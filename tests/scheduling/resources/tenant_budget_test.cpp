@@ -98,6 +98,21 @@ TEST_F(TenantBudgetTest, AReservedClassGetsGrantsBesideItsTenantsOtherClasses) {
   EXPECT_EQ(acquire_all(make_budget_account(1, 0)), 6);
 }
 
+TEST_F(TenantBudgetTest, ALargeRequestGetsItsTurnBesideTheSmallOnesOfAnotherClass) {
+  const auto acquire_amount = [&](std::uint8_t index, std::uint64_t amount) -> Task<> {
+    auto grant = co_await budget_.acquire_grant(make_budget_account(1, index), amount, process_.now() + 1h);
+    grants_[index].push_back(std::move(grant).value());
+  };
+  for (int count = 0; count < 100; ++count) tasks_.spawn(acquire_amount(1, 1));
+  tasks_.spawn(acquire_amount(2, 8));
+  for (int count = 0; count < 20 && grants_[2].empty(); ++count) {
+    grants_[1].pop_front();
+    tasks_.spawn(acquire_amount(1, 1));
+    simulator_.run_for(1ms);
+  }
+  EXPECT_EQ(grants_[2].size(), 1);
+}
+
 TEST_F(TenantBudgetTest, OptionalGrantsTakeAFifthAtMost) {
   while (TenantBudget::Grant grant = budget_.try_acquire_optional_grant(1, 1)) grants_[1].push_back(std::move(grant));
   EXPECT_EQ(budget_.get_used_amount(), 20);
