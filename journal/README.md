@@ -853,6 +853,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [2661](2661-a-full-cluster-refused-an-abort.md) A full cluster refused an abort (tools-1)
 - [2662](2662-pages-that-contradicted-each-other.md) Pages that contradicted each other
 - [2663](2663-the-check-of-the-proofs.md) The check of the proofs
+- [2664](2664-what-the-fixes-of-outages-cost.md) What the fixes of outages and scheduling cost
 - [2680](2680-a-completion-or-copy-beside-a-hot-key.md) A completion or a copy onto itself starved beside other writers
 - [2681](2681-a-download-outlasted-its-tombstone.md) The purge of a tombstone cut a download
 - [2682](2682-new-lifecycle-rules-had-no-owner.md) New lifecycle rules waited a day after the loss of their gateway

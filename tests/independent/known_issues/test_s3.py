@@ -7,7 +7,7 @@ import subprocess
 import time
 import unittest
 
-from harness import HOST, MIB, S3_PORT, TmpfsTest, expect_failure, map_concurrently, require_condition, wait_until
+from harness import HOST, MIB, S3_PORT, TmpfsTest, map_concurrently, require_condition, wait_until
 from load import start_load
 
 PAST_DATE = "<Date>2020-01-01T00:00:00Z</Date>"
