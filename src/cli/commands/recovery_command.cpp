@@ -19,6 +19,7 @@ struct RecoveryOptions {
   bool replace_keys = false;
   std::vector<std::string> lost_nodes;
   std::optional<std::string> incarnation;
+  std::optional<std::string> volumes;
 };
 
 // The file is replaced by a rename, which would replace a symbolic link itself. Its target need not exist yet.
@@ -67,6 +68,7 @@ Task<Status> recover_state(AdminClient& admin, bool json, RecoveryOptions option
     co_return absl::InvalidArgumentError(fmt::format(
         "--incarnation {}: expected a hexadecimal id that `tierq recover` has listed", *options.incarnation));
   }
+  if (options.volumes) scope.are_volumes_restored = *options.volumes == "restored";
   Result<Bytes> backup = Bytes();
   if (!options.backup_file.empty()) {
     backup = config::read_file(options.backup_file, control::kMaxBackupSize);
@@ -96,7 +98,7 @@ Task<Status> recover_state(AdminClient& admin, bool json, RecoveryOptions option
   fmt::print("The incarnation is {:016x}.\n", result->incarnation_id);
   if (result->has_restored_groups)
     fmt::print(
-        "The volumes were restored, so the tenants must store their lifecycle rules, ACLs and CORS rules again.\n");
+        "The volumes may be snapshots, so the tenants must store their lifecycle rules, ACLs and CORS rules again.\n");
   for (const NodeId node : result->refused_nodes)
     fmt::print("Node {} has a volume of another history; `tierq status` says what to do.\n", node);
   for (const std::string& name : result->unknown_tenants) {
@@ -130,6 +132,10 @@ void add_recovery_commands(CLI::App& program) {
       ->delimiter(',');
   recover.add_option("--incarnation", options->incarnation, "The history to keep, if the volumes have several")
       ->type_name("ID");
+  recover
+      .add_option("--volumes", options->volumes,
+                  "Whether the volumes are snapshots, whose buckets' rules and ACLs may have been revoked since")
+      ->check(CLI::IsMember({"current", "restored"}));
   recover.add_flag("--replace-keys", options->replace_keys,
                    "If the newest tenant table is unreadable, use an older one with new keys");
   add_backup_key_option(recover);

@@ -33,6 +33,9 @@ struct RecoveryScope {
 
   // Lets the recovery leave out the volumes of other histories. The first incarnation has the cluster's id.
   std::optional<std::uint64_t> incarnation_id;
+
+  // Whether the operator has restored volumes from snapshots. No value if the operator has not said.
+  std::optional<bool> are_volumes_restored;
 };
 
 struct RecoveryResult {

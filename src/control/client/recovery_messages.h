@@ -22,6 +22,7 @@ struct DescribeReplicas {
     FeedHistory tenants;
     StoreState store;
     std::vector<PreparedIncarnation> prepared;  // Oldest first.
+    bool has_other_lock = false;                // The volume has last served before a reboot, or in another directory.
   };
 };
 

@@ -96,6 +96,8 @@ Result<StateChange> RecoveryService::plan_stop(const RecoveryScope& scope) const
       return absl::UnavailableError(fmt::format("no group has {} members that are up", kMinSurvivorCount));
     reason = fmt::format("an operator has declared nodes {} lost", fmt::join(scope.lost_nodes, ", "));
   }
+  if (!reason && scope.are_volumes_restored.value_or(false) && detector_.check_confirmed().ok())
+    reason = "an operator has declared the volumes restored";
   if (reason) return StateChange{.history = HistoryChange{.rollback_evidence = std::move(reason)}};
   // Until nodes have compared the state with their copies, a rollback may just not have been noticed.
   if (Status status = detector_.check_confirmed(); !status.ok()) return status;

@@ -30,6 +30,11 @@ RestoredVolumes::RestoredVolumes(const NodeSurvey::Replies& members, const State
   }
 }
 
+void RestoredVolumes::add_suspect_node(NodeId node) {
+  current_nodes_.erase(node);
+  suspect_nodes_.insert(node);
+}
+
 // Any `kMinSurvivorCount` current members have every acknowledged record. One that is joining may have none yet.
 bool RestoredVolumes::may_have_earlier_records(const Group& group) const {
   std::size_t current_count = 0;

@@ -13,6 +13,9 @@ class RestoredVolumes {
   // `backup` is empty without one. `older_copies` are those that the operator has accepted.
   RestoredVolumes(const NodeSurvey::Replies& members, const StateHistory& backup, const std::set<NodeId>& older_copies);
 
+  // Treats `node` as restored for `may_have_earlier_records`, although no epoch shows that.
+  void add_suspect_node(NodeId node);
+
   // The members of `older_copies`, or all members if the backup shows that none has a current volume.
   [[nodiscard]] const std::set<NodeId>& list_accepted_nodes() const { return accepted_nodes_; }
 

@@ -86,6 +86,7 @@ class Recovery {
     if (status.ok()) status = select_snapshots();
     if (status.ok()) status = co_await recover_map();
     if (status.ok()) status = co_await recover_tenants();
+    if (status.ok()) apply_later_revocations();
     if (status.ok()) status = co_await prepare_members();
     if (!status.ok()) co_return status;
     co_return make_state();
@@ -115,7 +116,22 @@ class Recovery {
     co_return survey_.select_members(std::move(replies));
   }
 
-  // Drops the state in etcd unless it is of the members' incarnation or an earlier one. Refuses such a backup.
+  // Whether `snapshot` is of a recovery that has found all epochs of a majority of the members. Those were then
+  // restored to before that recovery, or it was that of a copy and they have not run since. Volumes that are declared
+  // restored may have run since, so only their tenant tables count.
+  [[nodiscard]] bool is_descendant(const StateSnapshot& snapshot) const {
+    const bool is_declared = input_.scope.are_volumes_restored.value_or(false);
+    const FeedHistory history = get_history(snapshot, is_declared ? FeedKind::kTenants : FeedKind::kMap);
+    const auto members = std::views::values(survey_.get_members());
+    const std::size_t ancestor_count = std::ranges::count_if(members, [&](const auto& replicas) {
+      const FeedCursor& cursor = is_declared ? replicas.store.tenant_cursor : replicas.store.map_cursor;
+      return cursor.version != 0 && history.descends_from(cursor);
+    });
+    return 2 * ancestor_count > members.size();
+  }
+
+  // Drops the state in etcd unless it is of the members' incarnation, of an earlier one, or a descendant. Refuses such
+  // a backup, and takes one for a descendant only if the operator has declared the volumes restored.
   Status select_snapshots() {
     for (const StateSnapshot& snapshot : input_.snapshots) {
       const FeedCursor cursor = get_history(snapshot, FeedKind::kMap).get_cursor();
@@ -127,10 +143,15 @@ class Recovery {
       }
       if (survey_.has_incarnation(cursor.incarnation_id.value_or(0))) {
         snapshots_.push_back(&snapshot);
+      } else if (input_.scope.are_volumes_restored.value_or(!is_backup(snapshot)) && is_descendant(snapshot)) {
+        descendants_.push_back(&snapshot);
       } else if (is_backup(snapshot)) {
-        backup_error_ = absl::FailedPreconditionError(fmt::format(
-            "the backup is of incarnation {:016x}, which is foreign to the nodes: pass another --backup, or none",
-            get_displayed_incarnation_id(cursor)));
+        backup_error_ = absl::FailedPreconditionError(
+            fmt::format("the backup is of incarnation {:016x}, which is foreign to the nodes: {}",
+                        get_displayed_incarnation_id(cursor),
+                        is_descendant(snapshot) ? "pass --volumes restored if the volumes are snapshots from before "
+                                                  "that recovery, and otherwise another --backup, or none"
+                                                : "pass another --backup, or none"));
       }
     }
     return absl::OkStatus();
@@ -342,10 +363,39 @@ class Recovery {
     return name;
   }
 
-  void replace_tenant_keys(Tenant& tenant) {
+  void replace_primary_key(Tenant& tenant) {
     generate_keys(tenant, client_.get_runtime());
+    if (std::ranges::count(state_.rekeyed_tenants, tenant.name) == 0) state_.rekeyed_tenants.push_back(tenant.name);
+  }
+
+  void replace_tenant_keys(Tenant& tenant) {
+    replace_primary_key(tenant);
     tenant.added_keys.clear();
-    state_.rekeyed_tenants.push_back(tenant.name);
+  }
+
+  // A descendant may be the cluster's own later state, so a key that it lacks may have been revoked. It may also be
+  // that of a copy, so none of its own keys becomes valid.
+  void apply_later_revocations() {
+    // `list_candidates` omits the table of a backup whose map has diverged, as it does once restored volumes have run.
+    for (const StateSnapshot* snapshot : snapshots_) {
+      if (input_.scope.are_volumes_restored.value_or(false) && snapshot->tenants.version > tenant_history_.version &&
+          is_descendant(*snapshot))
+        descendants_.push_back(snapshot);
+    }
+    for (const StateSnapshot* snapshot : descendants_) {
+      TenantTable later_table;
+      later_table.apply_delta(snapshot->tenants);
+      TenantDelta tenants = table_.make_snapshot();
+      for (Tenant& tenant : tenants.changed) {
+        const Tenant* later = later_table.find_by_id(tenant.id);
+        std::erase_if(tenant.added_keys, [&](const AddedKey& key) {
+          return later == nullptr || later->get_key(key.access_key).secret_key != key.secret_key;
+        });
+        if (later == nullptr || later->secret_key != tenant.secret_key) replace_primary_key(tenant);
+      }
+      table_ = {};
+      table_.apply_delta(tenants);
+    }
   }
 
   // Makes a table that may lack acknowledged changes safe to use: no key stays valid, and a tenant whose id has another
@@ -419,7 +469,9 @@ class Recovery {
       return std::tuple(is_ancestor(*snapshot), snapshot->tenants.version,
                         get_history(*snapshot, FeedKind::kMap).version);
     });
-    return best != snapshots_.end() ? **best : StateSnapshot();
+    if (best != snapshots_.end()) return **best;
+    return !descendants_.empty() && input_.scope.are_volumes_restored.value_or(false) ? *descendants_.back()
+                                                                                      : StateSnapshot();
   }
 
   // An id of an abandoned history may have another owner now, and a text describes only the rate that it came with. The
@@ -486,7 +538,14 @@ class Recovery {
   void accept_restored_volumes() {
     const StateHistory backup =
         !snapshots_.empty() && is_backup(*snapshots_.back()) ? snapshots_.back()->get_history() : StateHistory();
-    const RestoredVolumes volumes(survey_.get_members(), backup, input_.restored_nodes);
+    RestoredVolumes volumes(survey_.get_members(), backup, input_.restored_nodes);
+    const bool is_state_current =
+        get_history(input_.snapshots.front(), FeedKind::kMap).contains(map_history_.get_cursor());
+    for (const auto& [node, replicas] : survey_.get_members()) {
+      // A restore of all volumes may show only in their locks, unless etcd still has their write counts.
+      const bool is_suspect = input_.scope.are_volumes_restored.value_or(replicas.has_other_lock && !is_state_current);
+      if (is_suspect || !descendants_.empty()) volumes.add_suspect_node(node);
+    }
     for (const NodeId node : volumes.list_accepted_nodes()) {
       if (node < map_.nodes.size() && !map_.nodes[node].address.empty())
         map_.nodes[node].process_id = input_.process_ids.at(node) & kProcessTagMask;
@@ -535,8 +594,9 @@ class Recovery {
   rpc::Client& client_;
   RecoveryInput input_;
   NodeSurvey survey_{input_.scope};
-  std::vector<const StateSnapshot*> snapshots_;  // Those of `input_` that are not foreign.
-  Status backup_error_;                          // Is final only once enough nodes have answered.
+  std::vector<const StateSnapshot*> snapshots_;    // Those of `input_` that are not foreign.
+  std::vector<const StateSnapshot*> descendants_;  // Later states that supply no table; see `is_descendant`.
+  Status backup_error_;                            // Is final only once enough nodes have answered.
 
   ClusterMap map_;
   FeedHistory map_history_;  // Of the selected copy.

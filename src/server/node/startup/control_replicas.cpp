@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "runtime/storage_keys.h"
 #include "server/node/disks/monitored_storage.h"
+#include "server/node/startup/predecessor_tracker.h"
 #include "server/node/startup/store_succession.h"
 
 namespace tierq {
@@ -73,6 +74,7 @@ std::vector<StoreState::MembershipInterval> list_membership_intervals(const Clus
 ControlReplicas::ControlReplicas(const NodeConfig& config, const NodeMetadata& metadata, Storage& storage,
                                  MapClient& maps, std::function<void()> on_tenants_stored)
     : node_id_(config.id),
+      has_other_lock_(load_ended_process_id(storage, config.lock_id) == 0),
       storage_(storage),
       maps_(maps),
       on_tenants_stored_(std::move(on_tenants_stored)),
@@ -128,7 +130,8 @@ void ControlReplicas::register_handlers(rpc::Server& server) {
     if (const Status status = check_unchanged(store_.map_cursor); !status.ok()) {
       responder.send_error(status);
     } else {
-      responder.send_reply({maps_.get_feed().get_history(), tenants_.get_feed().get_history(), store_, prepared_});
+      responder.send_reply(
+          {maps_.get_feed().get_history(), tenants_.get_feed().get_history(), store_, prepared_, has_other_lock_});
     }
   });
   server.register_handler<control::PrepareIncarnation>(

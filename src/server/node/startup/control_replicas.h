@@ -54,6 +54,7 @@ class ControlReplicas {
   void restrict_readers();
 
   NodeId node_id_;
+  bool has_other_lock_;
   Storage& storage_;
   MapClient& maps_;
   std::function<void()> on_tenants_stored_;

@@ -15,14 +15,13 @@ struct LockHolder {
 
 Bytes make_lock_holder_key() { return make_storage_key(KeySpace::kNodeMetadata, std::string_view("lock")); }
 
-// Returns 0 if the stored process has held another lock than `lock_id`.
+}  // namespace
+
 std::uint64_t load_ended_process_id(Storage& storage, std::uint64_t lock_id) {
   const std::optional<Bytes> encoded = storage.get(make_lock_holder_key()).value_or(std::nullopt);
   const LockHolder holder = wire::decode<LockHolder>(encoded.value_or("")).value_or(LockHolder());
   return lock_id != 0 && holder.lock_id == lock_id ? holder.process_id : 0;
 }
-
-}  // namespace
 
 PredecessorTracker::PredecessorTracker(const NodeConfig& config, Storage& storage, MapClient& maps,
                                        std::uint64_t process_id)

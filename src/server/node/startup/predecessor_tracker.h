@@ -6,6 +6,10 @@
 
 namespace tierq {
 
+// The last process that has served with `storage` and outlasted its predecessors' leases. Returns 0 if that process has
+// held another lock than `lock_id`.
+std::uint64_t load_ended_process_id(Storage& storage, std::uint64_t lock_id);
+
 // Decides how long the earlier processes of a node may still serve reads under their membership leases, and tells
 // `maps`. An address or a volume proves nothing, since one can be reassigned and the other copied. So they may do so
 // until `kLeaseWaitTime` after this process has registered, unless the last of them has held the same lock on the

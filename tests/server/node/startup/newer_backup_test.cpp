@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "control/placement/group_quorum.h"
 #include "server/node/startup/rollback_fixture.h"
 
@@ -8,6 +6,9 @@ namespace {
 
 using testing::ElementsAre;
 using testing::HasSubstr;
+
+// The nodes of these tests reboot. With this scope, only the epochs in a backup show a restore.
+const RecoveryScope kIgnoresLocks{.are_volumes_restored = false};
 
 // All volumes are restored from snapshots, etcd is empty, and the operator passes a backup from after the snapshots.
 class NewerBackupTest : public RollbackTest {
@@ -22,7 +23,7 @@ class NewerBackupTest : public RollbackTest {
     kill_data_path();
     for (NodeId node = 0; node < kGroupSize; ++node) cluster_->get_node_disk(node) = volumes_[node];
     restore_stopped_cluster({});
-    const RecoveryResult result = expect_recovery(backup);
+    const RecoveryResult result = expect_recovery(backup, /*allow_missing_nodes=*/false, kIgnoresLocks);
     run_for(30s);
     return result;
   }
@@ -65,20 +66,83 @@ TEST_F(NewerBackupTest, KeepsTheKeysOfATenantWhoseRemovalIsTheOnlyLaterChange) {
   EXPECT_EQ(get_tenant("web").value().access_key, access_key);
 }
 
-using KnownIssueRestoredKey = NewerBackupTest;
+// The volumes are from before a recovery, so the later state cannot be told from that of a recovered copy.
+class EarlierIncarnationTest : public NewerBackupTest {
+ protected:
+  void SetUp() override {
+    NewerBackupTest::SetUp();
+    for (const char* name : {"removed", "unchanged"}) add_tenant_with_object(name);
+    for (const std::uint64_t nonce : {1, 2})
+      expect_ok(change_tenant({.action = TenantAction::kAddKey, .name = "tenant", .key_nonce = nonce}));
+    earlier_tenants_ = run_task(cluster_->get_admin().list_tenants()).value();
+    save_volumes();
+    restore_stopped_cluster({});
+    expect_recovery();
+    later_key_ = rotate_keys().value().at(0).access_key;
+    const std::string access_key = earlier_tenants_.at(0).added_keys.at(0).access_key;
+    expect_ok(change_tenant({.action = TenantAction::kRemoveKey, .name = "tenant", .access_key = access_key}));
+    remove_tenant("removed");
+    expect_ok(run_task(cluster_->get_admin().set_maintenance(3, 1h)));
+    backup_ = fetch_backup().value();
+    kill_data_path();
+    for (NodeId node = 0; node < kGroupSize; ++node) cluster_->get_node_disk(node) = volumes_[node];
+  }
 
-// The state in etcd cannot be told from that of a recovered copy of the cluster.
-TEST_F(KnownIssueRestoredKey, StaysRevokedIfTheVolumesPrecedeARecovery) {
-  save_volumes();
-  restore_stopped_cluster({});
-  expect_recovery();
-  const std::string access_key = rotate_keys().value().at(0).access_key;
-  kill_data_path();
-  for (NodeId node = 0; node < kGroupSize; ++node) cluster_->get_node_disk(node) = volumes_[node];
+  void expect_revoked_keys(const RecoveryResult& result) {
+    EXPECT_THAT(result.rekeyed_tenants, ElementsAre("tenant", "removed"));
+    EXPECT_TRUE(result.has_restored_groups);
+    const Tenant tenant = get_tenant("tenant").value();
+    EXPECT_THAT(tenant.access_key, testing::Not(testing::AnyOf(earlier_tenants_[0].access_key, later_key_)));
+    EXPECT_THAT(tenant.added_keys,
+                ElementsAre(testing::Field(&AddedKey::access_key, earlier_tenants_[0].added_keys.at(1).access_key)));
+    EXPECT_NE(get_tenant("removed").value().access_key, earlier_tenants_[1].access_key);
+    expect_ok(head_object(earlier_tenants_[1].id));
+    EXPECT_EQ(get_tenant("unchanged").value().secret_key, earlier_tenants_[2].secret_key);
+  }
+
+  std::vector<Tenant> earlier_tenants_;
+  std::string later_key_;
+};
+
+TEST_F(EarlierIncarnationTest, KeysThatTheStateInEtcdHasRevokedStayRevoked) {
   restore_stopped_cluster(cluster_->get_consensus().get_entries());
   run_for(5s);
-  expect_recovery();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_tenant("tenant").value().access_key, access_key), "access_key");
+  expect_revoked_keys(expect_recovery());
+}
+
+TEST_F(EarlierIncarnationTest, KeysThatABackupHasRevokedStayRevoked) {
+  restore_stopped_cluster({});
+  EXPECT_THAT(get_message(mistakes_->recover_state(backup_).status()), HasSubstr("--volumes restored"));
+  expect_revoked_keys(expect_recovery(backup_, /*allow_missing_nodes=*/false, {.are_volumes_restored = true}));
+  EXPECT_EQ(run_task(cluster_->get_admin().list_nodes()).value()[3].max_downtime, 1h);
+}
+
+TEST_F(EarlierIncarnationTest, EtcdOfACopyRevokesNoKeyOfCurrentVolumes) {
+  restore_stopped_cluster(cluster_->get_consensus().get_entries());
+  run_for(5s);
+  EXPECT_FALSE(expect_recovery({}, /*allow_missing_nodes=*/false, {.are_volumes_restored = false}).has_restored_groups);
+  EXPECT_EQ(get_tenant("tenant").value().access_key, earlier_tenants_[0].access_key);
+}
+
+// The parameter is whether a recovery precedes the revocation.
+class RestartedSnapshotTest : public NewerBackupTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, RestartedSnapshotTest, testing::Bool());
+
+TEST_P(RestartedSnapshotTest, AKeyStaysRevokedAlthoughTheSnapshotsHaveServedBeforeTheirRecovery) {
+  const std::string access_key = get_tenant("tenant").value().access_key;
+  save_volumes();
+  const campaign::ConsensusSnapshot consensus = cluster_->get_consensus().get_entries();
+  restore_stopped_cluster(GetParam() ? campaign::ConsensusSnapshot() : consensus);
+  if (GetParam()) expect_recovery();
+  expect_ok(cluster_->wait_until_serving());
+  expect_ok(rotate_keys().status());
+  const Bytes backup = fetch_backup().value();
+  kill_data_path();
+  for (NodeId node = 0; node < kGroupSize; ++node) cluster_->get_node_disk(node) = volumes_[node];
+  restore_stopped_cluster(consensus);
+  expect_ok(cluster_->wait_until_serving());
+  expect_recovery(backup, /*allow_missing_nodes=*/false, {.are_volumes_restored = true});
+  EXPECT_NE(get_tenant("tenant").value().access_key, access_key);
 }
 
 TEST_F(NewerBackupTest, KeepsATenantWhoseRemovalOneLaterSnapshotHas) {
@@ -167,7 +231,7 @@ TEST_F(NewerBackupTest, TwoSnapshotsDisableNothing) {
   kill_data_path();
   for (NodeId node = 0; node < 2; ++node) cluster_->get_node_disk(node) = volumes_[node];
   restore_stopped_cluster({});
-  EXPECT_FALSE(expect_recovery(backup).has_restored_groups);
+  EXPECT_FALSE(expect_recovery(backup, /*allow_missing_nodes=*/false, kIgnoresLocks).has_restored_groups);
 }
 
 TEST_F(RollbackTest, EpochsOfABackupThatNoNodeHasStoredShowNoRestore) {
@@ -175,7 +239,7 @@ TEST_F(RollbackTest, EpochsOfABackupThatNoNodeHasStoredShowNoRestore) {
   run_for(20s);
   const Bytes backup = fetch_backup().value();
   restore_stopped_cluster({});
-  expect_recovery(backup);
+  expect_recovery(backup, /*allow_missing_nodes=*/false, kIgnoresLocks);
   EXPECT_EQ(fetch_map().groups[0].abandonment_epoch, 0);
 }
 

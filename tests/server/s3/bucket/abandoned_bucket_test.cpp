@@ -143,6 +143,71 @@ TEST_P(RecoveredBucketTest, OnlyABackupThatIsNewerThanTheVolumesDisablesTheirCon
   }
 }
 
+// No backup is later than the snapshots.
+class RecoveryWithoutBackupTest : public AbandonedBucketTest {
+ protected:
+  void SetUp() override {
+    AbandonedBucketTest::SetUp();
+    store_configurations();
+    run_for(1s);
+  }
+
+  void save_snapshots_and_revoke() {
+    for (NodeId node = 0; node < kGroupSize; ++node) cluster_->save_disk_snapshot(node);
+    revoke_configurations();
+    run_for(15s);
+  }
+
+  void stop_nodes(CrashKind kind) {
+    for (NodeId node = 0; node < kGroupSize; ++node) cluster_->kill_process(cluster_->get_node_process(node), kind);
+  }
+
+  void start_nodes(RestartDisk disk) {
+    for (NodeId node = 0; node < kGroupSize; ++node)
+      ASSERT_TRUE(cluster_->restart_process(cluster_->get_node_process(node), disk).ok());
+  }
+
+  void erase_etcd() { campaign::OperatorMistakes(*cluster_).restore_consensus({}, /*restart_controllers=*/true); }
+
+  void recover_state(RecoveryScope scope = {}) {
+    ASSERT_TRUE(campaign::OperatorMistakes(*cluster_).recover_state({}, false, std::move(scope)).ok());
+    run_for(20s);
+  }
+};
+
+TEST_F(RecoveryWithoutBackupTest, DisablesTheConfigurationsOfVolumesUnderOtherLocks) {
+  save_snapshots_and_revoke();
+  stop_nodes(CrashKind::kPowerLoss);
+  erase_etcd();
+  start_nodes(RestartDisk::kStale);
+  recover_state();
+  expect_disabled_configurations();
+}
+
+// The simulated rollback hides the write counts, so nothing asks for a recovery.
+TEST_F(RecoveryWithoutBackupTest, DisablesTheConfigurationsOfVolumesThatAreDeclaredRestored) {
+  save_snapshots_and_revoke();
+  stop_nodes(CrashKind::kKill);
+  start_nodes(RestartDisk::kStale);
+  run_for(20s);
+  recover_state({.are_volumes_restored = true});
+  expect_disabled_configurations();
+}
+
+TEST_F(RecoveryWithoutBackupTest, KeepsTheConfigurationsOfVolumesThatAreDeclaredCurrent) {
+  stop_nodes(CrashKind::kPowerLoss);
+  erase_etcd();
+  start_nodes(RestartDisk::kSame);
+  recover_state({.are_volumes_restored = false});
+  EXPECT_EQ(list_anonymously(), "200");
+}
+
+TEST_F(RecoveryWithoutBackupTest, KeepsTheConfigurationsOfRunningNodes) {
+  erase_etcd();
+  recover_state();
+  EXPECT_EQ(list_anonymously(), "200");
+}
+
 // CreateBucket succeeds without a write if the bucket exists, so nothing shows that the tenant wants it again.
 TEST_F(AbandonedBucketTest, AnImportDeletesNoBucketThatWasCreatedAgainAfterARollback) {
   run_for(1s);
