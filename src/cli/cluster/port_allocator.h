@@ -22,13 +22,17 @@ PortRange read_ephemeral_ports();
 //
 // A block is free only if none of its ports has a listener, so one running process protects the ports of the killed
 // processes in its block. The first port of a block is never assigned: an allocator listens on it for its lifetime,
-// which protects the block before the processes have started.
+// which protects the block before the processes have started. It then leaves a connection of that port in TIME_WAIT,
+// which protects the block of a stopped cluster for another minute.
 class PortAllocator {
  public:
   static constexpr std::uint16_t kBlockSize = 64;
 
   explicit PortAllocator(std::uint64_t seed, PortRange ephemeral_ports = read_ephemeral_ports())
       : random_(seed), ephemeral_ports_(ephemeral_ports) {}
+  PortAllocator(const PortAllocator&) = delete;
+  PortAllocator& operator=(const PortAllocator&) = delete;
+  ~PortAllocator();
 
   // Records a port of an earlier run. Call it in the order of allocation.
   void adopt_port(std::uint16_t port);

@@ -46,5 +46,11 @@ TEST(PortAllocatorTest, OneListenerProtectsItsWholeBlock) {
   EXPECT_NE(*PortAllocator(2).allocate_port() / PortAllocator::kBlockSize, killed_port / PortAllocator::kBlockSize);
 }
 
+TEST(PortAllocatorTest, AStoppedClusterKeepsItsBlock) {
+  const std::uint16_t port = *PortAllocator(5).allocate_port();
+  EXPECT_NE(*PortAllocator(5).allocate_port(), port);
+  EXPECT_TRUE(is_port_free(port));
+}
+
 }  // namespace
 }  // namespace tierq
