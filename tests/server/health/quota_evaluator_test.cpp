@@ -25,7 +25,7 @@ class QuotaEvaluatorTest : public testing::Test {
   }
 
   [[nodiscard]] absl::StatusCode check_write() const {
-    return evaluator_.check_quota(kTenant, kQuota, {ledger_, time_}, kGroupCount, now_).code();
+    return evaluator_.check_quota(kTenant, kQuota, {ledger_, time_}, {kGroupCount}, now_).code();
   }
 
   QuotaEvaluator evaluator_;
@@ -95,7 +95,7 @@ class EscrowGarbageTest : public testing::Test {
       update.add_sum(update.get_group_class(side), {{kTenant, side_bytes + added_bytes}},
                      {{kTenant, added_bytes == 0 ? 0 : 1}});
       ledger = update.make_ledger();
-      if (!QuotaEvaluator().check_quota(kTenant, kQuota, {ledger, TimePoint()}, kGroupCount, TimePoint()).ok())
+      if (!QuotaEvaluator().check_quota(kTenant, kQuota, {ledger, TimePoint()}, {kGroupCount}, TimePoint()).ok())
         return added_bytes;
     }
   }

@@ -1,4 +1,4 @@
-#include <gtest/gtest-spi.h>
+#include <set>
 
 #include "control/client/recovery_messages.h"
 #include "control/client/tenant_table.h"
@@ -584,9 +584,38 @@ class CellOutageQuotaTest : public QuotaTest {
     expect_ok(try_available_write());
   }
 
-  bool has_frozen_groups() {
-    const QuotaGuard& guard = dynamic_cast<ObjectStore&>(get_gateway_objects()).get_quotas();
-    return !guard.get_ledger().frozen.empty();
+  // Requires a tenant with 99 objects, and leaves it so. If the frozen groups could form two sides, this one has only
+  // its share of the remainder, so the write that the count must show needs a higher quota.
+  void expect_exact_count() {
+    if (count_frozen_nodes() < 2 * kCommitQuorum) {
+      expect_room_for_one_object();
+      return;
+    }
+    expect_outage_refusal(try_available_write());
+    EXPECT_EQ(get_ledger().get_byte_count(tenant_), 99 * kSmallLayout.modeled_size);
+    set_quota_during_outage(1000 * kSmallLayout.modeled_size);
+    add_objects(1);
+    EXPECT_EQ(get_ledger().get_byte_count(tenant_), 100 * kSmallLayout.modeled_size);
+    delete_objects(1);
+    EXPECT_EQ(get_ledger().get_byte_count(tenant_), 99 * kSmallLayout.modeled_size);
+    set_quota_during_outage(100 * kSmallLayout.modeled_size);
+  }
+
+  const UsageLedger& get_ledger() {
+    return dynamic_cast<ObjectStore&>(get_gateway_objects()).get_quotas().get_ledger();
+  }
+
+  bool has_frozen_groups() { return !get_ledger().frozen.empty(); }
+
+  std::size_t count_frozen_nodes() {
+    const ClusterMap map = fetch_map();
+    std::set<NodeId> nodes;
+    for (const FrozenGroups& frozen : get_ledger().frozen) {
+      for (const GroupId group : frozen.groups) {
+        for (const DiskId disk : map.groups[group].disks) nodes.insert(disk.node);
+      }
+    }
+    return nodes.size();
   }
 
   ClusterMap map_ = fetch_map();
@@ -608,7 +637,7 @@ TEST_F(CellOutageQuotaTest, CountsExactlyIfTheNodesFailAndReturnOneByOne) {
   for (const NodeId node : cell_nodes_) {
     restart_node(node);
     run_for(3s);
-    expect_room_for_one_object();
+    expect_exact_count();
   }
 }
 
@@ -777,13 +806,19 @@ TEST_F(CellOutageQuotaTest, CountsExactlyIfOneOfTwoPausedCellsResumesAfterAllOth
   visit_cell(0, [](SimProcess& process) { process.resume(); });
   run_for(15s);
   restart_gateway();
+  EXPECT_EQ(get_ledger().get_byte_count(tenant_), 99 * kSmallLayout.modeled_size);
+  expect_outage_refusal(try_available_write());
+
+  // The other two cells may be two sides, so this one has its share of what they leave.
+  std::size_t group_count = 0;
+  for (GroupId group = 0; group < map.groups.size(); ++group) group_count += is_group_in_cell(group) ? 1 : 0;
+  const std::size_t share = (((100 - 79) * group_count) + map.groups.size() - 1) / map.groups.size();
+  delete_objects(20 - (share - 1));
   expect_room_for_one_object();
 }
 
 // Each of the three cells runs alone in turn, with a new gateway, so that none learns what another has added.
-using KnownIssueUnevenQuota = CellOutageQuotaTest;
-
-TEST_F(KnownIssueUnevenQuota, ThreeIsolatedCellsTogetherStayWithinTheQuota) {
+TEST_F(CellOutageQuotaTest, ThreeIsolatedCellsTogetherStayWithinTheQuota) {
   constexpr std::size_t kStoredCount = 80;
   add_objects(kStoredCount, /*is_in_cell=*/true);
   run_for(3s);
@@ -807,7 +842,7 @@ TEST_F(KnownIssueUnevenQuota, ThreeIsolatedCellsTogetherStayWithinTheQuota) {
     }
     EXPECT_GT(added_count, earlier_count);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(kStoredCount + added_count, 100), "added_count");
+  EXPECT_LE(kStoredCount + added_count, 100);
 }
 
 class TwoCellQuotaTest : public CellOutageQuotaTest {
@@ -890,7 +925,7 @@ TEST_F(TwoCellQuotaTest, CountsExactlyIfTheNodesFailAndReturnOneByOne) {
   for (const NodeId node : cell_nodes_) {
     restart_node(node);
     run_for(3s);
-    expect_room_for_one_object();
+    expect_exact_count();
   }
 }
 

@@ -6,6 +6,7 @@
 #include <ranges>
 #include <utility>
 
+#include "control/placement/quorums.h"
 #include "storage/store/dirty_flag.h"
 
 namespace tierq {
@@ -17,10 +18,10 @@ bool has_flag(const UsageLedger& ledger, TenantId tenant, DirtyFlagKind kind) {
 
 // The frozen groups may take writes through other gateways, or have lost bytes. So the counted groups get only their
 // share of the quota, and a refusal is never certain. spec/quota_escrow.pml models that.
-Status check_escrow(TenantId tenant, std::uint64_t quota, const UsageLedger& ledger, std::size_t group_count) {
+Status check_escrow(TenantId tenant, std::uint64_t quota, const UsageLedger& ledger, LedgerGroups groups) {
   const std::int64_t total_bytes = ledger.get_byte_count(tenant);
   std::int64_t counted_bytes = total_bytes;
-  auto counted_group_count = static_cast<std::int64_t>(group_count);
+  auto counted_group_count = static_cast<std::int64_t>(groups.count);
   for (const FrozenGroups& frozen : ledger.frozen) {
     counted_bytes -= find_byte_count(frozen.tenants, tenant);
     counted_group_count -= std::ssize(frozen.groups);
@@ -30,8 +31,12 @@ Status check_escrow(TenantId tenant, std::uint64_t quota, const UsageLedger& led
     const std::int64_t frozen_bytes = total_bytes - counted_bytes;
     counted_bytes += std::min<std::int64_t>(frozen_bytes, 0) - find_byte_count(*ledger.negative_counts, tenant);
   }
+  // Two further sides would each spend the same remainder beside this one. Each needs a commit quorum of its own nodes.
+  absl::int128 divided_bytes = quota;
+  if (groups.frozen_node_count >= 2 * kCommitQuorum)
+    divided_bytes -= std::max<std::int64_t>(total_bytes - counted_bytes, 0);
   if (std::cmp_less(total_bytes, quota) &&
-      absl::int128(counted_bytes) * group_count < absl::int128(quota) * counted_group_count)
+      absl::int128(counted_bytes) * groups.count < divided_bytes * counted_group_count)
     return absl::OkStatus();
   return absl::UnavailableError(
       "some groups are unavailable, and the tenant has used the part of its storage quota that does not depend on "
@@ -70,10 +75,10 @@ void QuotaEvaluator::add_ledger(MeasuredLedger previous, const UsageLedger& ledg
   }
 }
 
-Status QuotaEvaluator::check_quota(TenantId tenant, std::uint64_t quota, MeasuredLedger latest, std::size_t group_count,
+Status QuotaEvaluator::check_quota(TenantId tenant, std::uint64_t quota, MeasuredLedger latest, LedgerGroups groups,
                                    TimePoint now) const {
   if (latest.ledger.frozen.empty()) return check_complete_ledger(tenant, quota, latest, now);
-  Status status = check_escrow(tenant, quota, latest.ledger, group_count);
+  Status status = check_escrow(tenant, quota, latest.ledger, groups);
   if (status.ok() || complete_time_ < now - kMaxLedgerAge) return status;
   const Status earlier_status = check_complete_ledger(tenant, quota, {complete_ledger_, complete_time_}, now);
   const bool has_reached_quota =

@@ -19,6 +19,12 @@ struct MeasuredLedger {
   TimePoint time;
 };
 
+// The groups of the map in which a ledger names its frozen ones.
+struct LedgerGroups {
+  std::size_t count = 0;
+  std::size_t frozen_node_count = 0;  // The nodes that are members of frozen groups.
+};
+
 // Decides from a gateway's sequence of usage ledgers whether a tenant may write. A ledger's bytes are exact only
 // without frozen groups and dirty flags, so it keeps the recent counts of the tenants that have flags.
 class QuotaEvaluator {
@@ -27,9 +33,8 @@ class QuotaEvaluator {
   void add_ledger(MeasuredLedger previous, const UsageLedger& ledger);
 
   // Succeeds if the tenant's bytes were below `quota` within `kMaxLedgerAge`, as far as `latest` has counted them.
-  // Fails with kOutOfRange if they have certainly reached it, and otherwise with kUnavailable. `group_count` is that of
-  // the map in which `latest` names its frozen groups.
-  [[nodiscard]] Status check_quota(TenantId tenant, std::uint64_t quota, MeasuredLedger latest, std::size_t group_count,
+  // Fails with kOutOfRange if they have certainly reached it, and otherwise with kUnavailable.
+  [[nodiscard]] Status check_quota(TenantId tenant, std::uint64_t quota, MeasuredLedger latest, LedgerGroups groups,
                                    TimePoint now) const;
 
   // Whether `ledger` has the tenant at `quota`, but with a stalled flag.

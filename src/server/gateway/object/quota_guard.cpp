@@ -1,5 +1,7 @@
 #include "server/gateway/object/quota_guard.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -11,6 +13,18 @@ namespace {
 
 constexpr Duration kMaxWaitTime = 5s;
 constexpr Duration kRetryDelay = 50ms;
+
+// The map may lack a split of the ledger, whose halves have the same members.
+std::size_t count_frozen_nodes(const ClusterMap& map, const UsageLedger& ledger) {
+  if (map.groups.empty()) return 0;
+  absl::flat_hash_set<NodeId> nodes;
+  for (const FrozenGroups& frozen : ledger.frozen) {
+    for (const GroupId group : frozen.groups) {
+      for (const DiskId disk : map.groups[group % map.groups.size()].disks) nodes.insert(disk.node);
+    }
+  }
+  return nodes.size();
+}
 
 }  // namespace
 
@@ -53,8 +67,9 @@ Status QuotaGuard::check_quota(const RequestContext& context) const {
   const std::optional<std::uint64_t> quota = tenants_.find_quota(context.tenant);
   if (context.is_quota_exempt || !quota) return absl::OkStatus();
   const UsageLedger& ledger = reader_.get_ledger();
-  return evaluator_.check_quota(context.tenant, *quota, {ledger, reader_.get_measurement_time()},
-                                maps_.get_map().get_initial_group_count() << ledger.split_count, runtime_.now());
+  const LedgerGroups groups{maps_.get_map().get_initial_group_count() << ledger.split_count, frozen_node_count_};
+  return evaluator_.check_quota(context.tenant, *quota, {ledger, reader_.get_measurement_time()}, groups,
+                                runtime_.now());
 }
 
 bool QuotaGuard::is_usage_uncertain(TenantId tenant) const {
@@ -65,6 +80,7 @@ bool QuotaGuard::is_usage_uncertain(TenantId tenant) const {
 void QuotaGuard::handle_new_ledger(const UsageLedger& ledger) {
   evaluator_.add_ledger({reader_.get_ledger(), reader_.get_measurement_time()}, ledger);
   update_frozen_times(ledger);
+  frozen_node_count_ = count_frozen_nodes(maps_.get_map(), ledger);
 }
 
 void QuotaGuard::update_frozen_times(const UsageLedger& ledger) {

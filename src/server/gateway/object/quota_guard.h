@@ -42,6 +42,7 @@ class QuotaGuard {
   const TenantClient& tenants_;
   Runtime& runtime_;
   absl::flat_hash_map<GroupId, TimePoint> frozen_times_;  // When each frozen group was last counted.
+  std::size_t frozen_node_count_ = 0;
   QuotaEvaluator evaluator_;
   LedgerReader reader_;
 };
