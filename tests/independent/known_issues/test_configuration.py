@@ -6,7 +6,7 @@ import subprocess
 import time
 import unittest
 
-from harness import HOST, KIB, PROGRAM, TmpfsTest, map_concurrently, run_program
+from harness import HOST, KIB, PROGRAM, TmpfsTest, expect_failure, map_concurrently, run_program
 
 
 class ConfigurationTest(TmpfsTest):
@@ -27,14 +27,22 @@ class ConfigurationTest(TmpfsTest):
         path = self.write_tenant_file(range(14_000), 4)
         self.assert_command_succeeds(self.start_cluster(), "tenant", "apply", path, "--timeout", "60s")
 
-    def test_a_gateway_with_65000_tenants_stays_within_its_memory_bound(self):
+    def measure_gateway_mib(self):
+        """Returns the resident memory of an idle gateway with eight threads and 65,000 tenants."""
         cluster = self.start_cluster(node={"disks_per_node": 12}, gateway={"threads": 8})
         for first in range(0, 65_000, 5000):
             path = self.write_tenant_file(range(first, first + 5000), 0, 'limit = 200\nquota = "1GiB"')
             cluster.run_command("tenant", "apply", path, "--timeout", "60s")
         time.sleep(15)
         status = pathlib.Path(f"/proc/{cluster.processes['gateway-0'].pid}/status").read_text()
-        self.assertLess(int(re.search(r"VmRSS:\s*(\d+)", status)[1]) // KIB, 1024 + 256, "the resident MiB")
+        return int(re.search(r"VmRSS:\s*(\d+)", status)[1]) // KIB
+
+    def test_a_gateway_with_65000_tenants_stays_within_its_memory_bound(self):
+        self.assertLess(self.measure_gateway_mib(), 1024 + 256, "the resident MiB")
+
+    @expect_failure
+    def test_idle_tenants_take_no_memory_in_each_gateway_thread(self):
+        self.assertLess(self.measure_gateway_mib(), 256, "the resident MiB")
 
     def test_the_config_check_reports_an_expired_certificate(self):
         new_key = "openssl req -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc"

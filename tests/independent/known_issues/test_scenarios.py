@@ -11,16 +11,20 @@ SCENARIO_DIRECTORY = pathlib.Path(__file__).with_name("scenarios")
 
 
 class ScenarioTest(unittest.TestCase):
+    def run_scenario(self, name, seed=1):
+        """Runs the scenario in the simulator, and returns its report."""
+        directory = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory(prefix="tierq-known-issue-")))
+        path = directory / f"{name}.toml"
+        path.write_text(f"seed = {seed}\n" + (SCENARIO_DIRECTORY / path.name).read_text())
+        result = run_program(PROGRAM, "bench", path, "--runtime", "sim", "--settle-timeout", "5s",
+                             "--out", directory, check=False)
+        require_condition(result.returncode in (0, 1), result.stderr)
+        return json.loads((directory / "report.json").read_text())
+
     def assert_promise(self, name, promise, seed_count=5, min_margin=-1):
-        """Runs the scenario in the simulator. A margin below `min_margin` is an error, not the expected failure."""
+        """A margin below `min_margin` is an error, not the expected failure."""
         for seed in range(1, seed_count + 1):
-            directory = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory(prefix="tierq-known-issue-")))
-            path = directory / f"{name}.toml"
-            path.write_text(f"seed = {seed}\n" + (SCENARIO_DIRECTORY / path.name).read_text())
-            result = run_program(PROGRAM, "bench", path, "--runtime", "sim", "--settle-timeout", "5s",
-                                 "--out", directory, check=False)
-            require_condition(result.returncode in (0, 1), result.stderr)
-            verdict = json.loads((directory / "report.json").read_text())["promises"][promise]
+            verdict = self.run_scenario(name, seed)["promises"][promise]
             message = f"{name}, seed {seed}, margin {verdict.get('margin')}: {verdict['message']}"
             require_condition(verdict["status"] != "not_exercised", message)
             require_condition((verdict.get("margin") or 0) >= min_margin, message)
@@ -52,6 +56,20 @@ class ScenarioTest(unittest.TestCase):
     @expect_failure
     def test_a_tier_is_shed_only_after_the_earlier_classes(self):
         self.assert_promise("shedding-order", "degraded", min_margin=-1.5)
+
+    @expect_failure
+    def test_goodput_returns_after_a_pause_on_saturated_cores(self):
+        self.assert_promise("pause-on-saturated-cores", "overload")
+
+    @expect_failure
+    def test_the_queues_keep_their_bound_in_the_repair_of_a_saturated_cluster(self):
+        verdict = self.run_scenario("saturation-during-repair")["promises"]["overload"]
+        self.assertNotEqual(verdict["status"], "broken", verdict["message"])  # Only a pause makes it "held".
+
+    @expect_failure
+    def test_a_repair_on_slow_disks_raises_the_p99_by_at_most_30_percent(self):
+        latencies = self.run_scenario("tail-during-repair")["stripe_read_ms"]
+        self.assertLessEqual(latencies["during_repair"]["p99"], 1.3 * latencies["before_fault"]["p99"])
 
 
 if __name__ == "__main__":

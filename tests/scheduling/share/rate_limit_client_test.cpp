@@ -1,6 +1,7 @@
 #include "scheduling/share/rate_limit/rate_limit_client.h"
 
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "runtime/signal.h"
@@ -44,6 +45,21 @@ class RateLimitClientTest : public testing::Test {
     for (std::size_t node = 0; node < kGroupSize; ++node) cluster.crash_host(node);
     for (std::size_t node = 0; node < kGroupSize; ++node) cluster.restart_host(node);
     cluster.send_map_to_all();
+  }
+
+  // The claims are on the first five members. Three of those return without them, and the other two stay down.
+  void roll_back_three_members() {
+    for (std::size_t node = share::kMajority; node < kGroupSize; ++node) cluster.get_process(node).pause();
+    const SimDisk old_disk = cluster.get_disk(0);
+    start_load(1us, 2us);
+    cluster.run_for(3s);
+    stop_clients();
+    for (std::size_t node = 0; node < kGroupSize; ++node) cluster.crash_host(node);
+    for (const std::size_t node : {0, 1, 2}) cluster.get_disk(node) = old_disk;
+    for (const std::size_t node : {0, 1, 2, 5, 6, 7, 8}) cluster.restart_host(node);
+    cluster.send_map_to_all();
+    start_clients({.limit = 1000}, 1);
+    start_load(1us, 2us);
   }
 
   SimProcess& get_gateway(std::size_t gateway) { return cluster.get_process(cluster.get_gateway_host(gateway)); }
@@ -582,23 +598,21 @@ TEST(SalvagedClaimGroupTest, TheLimitHoldsOnBothSidesOfThePartition) {
   EXPECT_GE(cluster.get_tenants()[0].history.get_max_window(), 9500);  // The new side serves.
 }
 
-// The claims are on the first five members. Three of those return without them, and the other two stay down.
 TEST_F(RateLimitClientTest, TheLimitHoldsWhenThreeMembersAreRolledBack) {
-  for (std::size_t node = share::kMajority; node < kGroupSize; ++node) cluster.get_process(node).pause();
-  const SimDisk old_disk = cluster.get_disk(0);
-  start_load(1us, 2us);
-  cluster.run_for(3s);
-  stop_clients();
-  for (std::size_t node = 0; node < kGroupSize; ++node) cluster.crash_host(node);
-  for (const std::size_t node : {0, 1, 2}) cluster.get_disk(node) = old_disk;
-  for (const std::size_t node : {0, 1, 2, 5, 6, 7, 8}) cluster.restart_host(node);
-  cluster.send_map_to_all();
-  start_clients({.limit = 1000}, 1);
-  start_load(1us, 2us);
+  roll_back_three_members();
   cluster.run_for(6s);
   EXPECT_GE(history.sum_completions(6s, 9s), 2900);
   cluster.run_for(10s);
   EXPECT_LE(history.get_max_window(), 11'000);
+}
+
+using KnownIssueUnfinalizedLimit = UnfinalizedRateLimitClientTest;
+
+TEST_F(KnownIssueUnfinalizedLimit, HoldsWhenThreeMembersAreRolledBack) {
+  roll_back_three_members();
+  cluster.run_for(16s);
+  const double window_units = history.get_max_window();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(window_units, 11'000), "window_units");
 }
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "control/client/quota_messages.h"
 #include "control/placement/map_checks.h"
@@ -113,6 +114,33 @@ TEST_P(MissedSplitTest, TwoNodesThatMissedTwoSplitsCatchUp) {
 
 INSTANTIATE_TEST_SUITE_P(, MissedSplitTest,
                          testing::Values(std::nullopt, RestartDisk::kSame, RestartDisk::kStale, RestartDisk::kEmpty));
+
+// Node 0 has every record, and is paused during the split. Node 1 runs.
+using KnownIssueMissedSplit = SplitTest;
+
+TEST_F(KnownIssueMissedSplit, ANodeCountsItsRecordsInSteps) {
+  constexpr std::uint64_t kObjectCount = 4000;
+  config_.node_count = kGroupSize;
+  config_.node.sweep_interval = 1h;
+  start_cluster();
+  for (std::uint64_t index = 0; index < kObjectCount; ++index) expect_ok(try_put(std::to_string(index)));
+  // Of the reads of `node` in one millisecond, until it has had the split for a second.
+  const auto count_max_reads = [&](NodeId node) {
+    std::uint64_t max_count = 0;
+    for (int step = 0; step < 1000; step += get_split_state().count) {
+      const std::uint64_t start_count = cluster_->get_node_disk(node).get_read_count();
+      run_for(1ms);
+      max_count = std::max(max_count, cluster_->get_node_disk(node).get_read_count() - start_count);
+    }
+    return max_count;
+  };
+  cluster_->pause_process(cluster_->get_node_process(0));
+  request_splits(1);
+  EXPECT_LT(count_max_reads(1), kObjectCount / 2);
+  cluster_->resume_process(cluster_->get_node_process(0));
+  const std::uint64_t read_count = count_max_reads(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(read_count, kObjectCount / 2), "read_count");
+}
 
 TEST_F(SplitTest, MembersThatJoinedBeforeASplitAreSourcesAfterARestartOfAllNodes) {
   config_.node_count = kGroupSize;

@@ -14,6 +14,11 @@ class KnownIssueTest : public HealthFixture {
     for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
       cluster_->kill_process(cluster_->get_controller_process(index));
   }
+
+  // Bounds the link of `process` by its packets per second, whatever their size.
+  static void set_packet_rate(SimProcess& process, double packet_rate) {
+    process.set_link_capacity({.bits_per_second = packet_rate * 8e5, .segment_overhead = 100'000});
+  }
 };
 
 }  // namespace tierq

@@ -159,7 +159,7 @@ retry = "none"
 )",
                         weight, size);
   }
-  // Both ratios are close to their bounds, so some seeds keep the promise.
+  // The ratio of the weight 4 is close to its bound, so some seeds keep the promise.
   double max_relative_error = 0;
   for (int seed = 1; seed <= 6; ++seed) {
     const history::RunRecord record = run_scenario(fmt::format("seed = {}\n{}", seed, text));
@@ -171,7 +171,7 @@ retry = "none"
     for (std::size_t index = 1; index < tenants.size(); ++index) {
       const int weight = tenants.at(index).first;
       const double relative_error = std::abs((units.at(index) / units[0] / weight) - 1);
-      EXPECT_LE(relative_error, 0.175) << "seed " << seed << ", weight " << weight;
+      EXPECT_LE(relative_error, weight == 2 ? 0.1 : 0.175) << "seed " << seed << ", weight " << weight;
       max_relative_error = std::max(max_relative_error, relative_error);
     }
   }

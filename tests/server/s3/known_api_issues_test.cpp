@@ -1,6 +1,7 @@
 // Open bugs of the S3 API. A fix removes the test's EXPECT_NONFATAL_FAILURE, and any looser check after it.
 #include <gtest/gtest-spi.h>
 
+#include "server/s3/cluster_service_fixture.h"
 #include "server/s3/race_fixture.h"
 #include "server/s3/s3_limits.h"
 
@@ -36,6 +37,23 @@ TEST_F(KnownIssueS3Api, ListPartsCostsOnePage) {
   EXPECT_EQ(run_call({"GET", upload}).get_values("//Part/PartNumber").size(), kPartCount);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(page_count, 1), "page_count");
   EXPECT_LE(page_count, 2);
+}
+
+using KnownIssueListParts = ClusterServiceTest;
+
+TEST_F(KnownIssueListParts, SucceedsWithSixMembersAsOtherReadsDo) {
+  const std::string upload =
+      "/bucket/key?uploadId=" + run_call({"POST", "/bucket/key?uploads="}).get_value("//UploadId");
+  ASSERT_EQ(run_call({"PUT", ServiceFixture::get_part_target(upload, 1), "part"}).get_outcome(), "200");
+  for (NodeId node = 0; node < 3; ++node) {
+    cluster_->get_simulator().run_for(3s);
+    ASSERT_EQ(run_call({"GET", upload}).get_outcome(), "200");
+    cluster_->kill_process(cluster_->get_node_process(node));
+  }
+  cluster_->get_simulator().run_for(3s);
+  ASSERT_EQ(run_call({"GET", "/bucket"}).get_outcome(), "200");
+  const std::string outcome = run_call({"GET", upload}).get_outcome();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "200"), "ServiceUnavailable");
 }
 
 }  // namespace

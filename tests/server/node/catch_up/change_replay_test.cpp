@@ -1,4 +1,6 @@
 // What catching up costs, in entries read from storage, after an outage that is longer than the hints.
+#include <gtest/gtest-spi.h>
+
 #include "server/node/cluster_fixture.h"
 
 namespace tierq {
@@ -115,6 +117,29 @@ TEST_F(ChangeReplayTest, NoMemberScansAfterTheOthersHaveRestarted) {
     drain_queues();
     return count_max_reads(1, [&] { restart_node(get_member(0)); });
   });
+}
+
+using KnownIssueChangeReplay = ChangeReplayTest;
+
+// The deletes of one key displace ten other changes from the members' journals.
+TEST_F(KnownIssueChangeReplay, NoMemberScansAfterManyCommitsAndARestartOfTheOthers) {
+  put_objects(kStoredCount);
+  drain_queues();
+  const auto count_catch_up_reads = [&](int delete_count) {
+    kill_node(get_member(0));
+    put_objects(10);
+    const Bytes key = campaign::RegisterClient::get_key_name(next_key_ - 1);
+    for (; delete_count > 0; --delete_count) expect_ok(run_task(get_objects().delete_object(make_context(), key)));
+    for (std::size_t slot = 1; slot < kGroupSize; ++slot) {
+      restart_node(get_member(slot));
+      expect_ok(cluster_->wait_until_serving());
+    }
+    drain_queues();
+    return count_max_reads(1, [&] { restart_node(get_member(0)); });
+  };
+  EXPECT_LT(count_catch_up_reads(100), kStoredCount / 2);
+  const std::uint64_t read_count = count_catch_up_reads(16'500);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(read_count, kStoredCount / 2), "read_count");
 }
 
 TEST_F(ChangeReplayTest, NoMemberScansAfterAllHaveCrashedDuringWrites) {

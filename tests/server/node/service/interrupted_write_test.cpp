@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 
 #include "server/node/cluster_fixture.h"
 
@@ -340,6 +341,30 @@ TEST_F(InterruptedWriteTest, FencedRecordDoesNotKeepAReplacementFromVoting) {
   restart_node(0, RestartDisk::kEmpty);
   run_for(10s);
   for (const Bytes& key : keys_) expect_ok(put_value(key, "later"));
+}
+
+using KnownIssueFencedPut = InterruptedWriteTest;
+
+// Nodes 7 and 8 need a leader to drop the interrupted PUT, and a silent member could be its third holder.
+TEST_F(KnownIssueFencedPut, RefusesNoConditionalWriteWithoutALeader) {
+  layout_ = {100, 4 * kKiB};
+  const Bytes& key = keys_[0];
+  const auto try_update = [&] {
+    return put_value(key, "new", run_task(get_objects().head_object(make_context(), key)).value().version);
+  };
+  interrupt_writes(7);
+  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
+    cluster_->kill_process(cluster_->get_controller_process(index));
+  for (const NodeId node : {7, 8}) cut_link(cluster_->get_gateway_process(0), get_node(node));
+  update_value(key, "first");
+  cluster_->heal_partitions();
+  run_for(20s);
+  expect_ok(try_update());
+  kill_node(0);
+  run_for(20s);
+  EXPECT_NONFATAL_FAILURE(expect_ok(try_update()), "an interrupted write of the key can still take effect");
+  expect_ok(put_value(key, "plain"));
+  expect_ok(try_update());
 }
 
 // A read would otherwise return it from five members, and two that survive three losses could then be outvoted.

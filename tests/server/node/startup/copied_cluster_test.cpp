@@ -338,6 +338,47 @@ TEST_F(IdleOriginalTest, RefusesTheVolumeOnceTheOtherNodesServe) {
   write_all_keys();
 }
 
+class RefusedCopiedVolumeTest : public IdleOriginalTest {
+ protected:
+  // With the default `write_timeout`, an idle map gets no epoch.
+  void SetUp() override {
+    config_.node_count = kGroupSize;
+    config_.controller.out_timeout = 30s;
+    start_cluster();
+    mistakes_.emplace(*cluster_);
+  }
+
+  // Every group serves without `kCopiedNode`, whose volume is then refused. Returns the status after the other nodes
+  // have restarted together.
+  Status restart_beside_refused_volume() {
+    restore_stopped_cluster(run_unrecovered_copy());
+    kill_node(kCopiedNode);
+    run_for(15s);
+    read_all_keys();
+    restart_node(kCopiedNode);
+    run_for(5s);
+    EXPECT_THAT(run_task(cluster_->get_admin().get_status()).value().refused_volumes, testing::SizeIs(1));
+    for (NodeId node = 0; node < kGroupSize; ++node) {
+      if (node != kCopiedNode) restart_node(node);
+    }
+    run_for(15s);
+    return run_task(cluster_->get_admin().get_status()).status();
+  }
+};
+
+TEST_F(RefusedCopiedVolumeTest, OfANodeThatWasDownStopsNobodyAfterARestart) {
+  expect_ok(restart_beside_refused_volume());
+}
+
+using KnownIssueCopiedVolume = RefusedCopiedVolumeTest;
+
+TEST_F(KnownIssueCopiedVolume, OfANodeThatWasOutStopsNobodyAfterARestart) {
+  kill_node(kCopiedNode);
+  run_for(config_.controller.out_timeout + 5s);
+  const Status status = restart_beside_refused_volume();
+  EXPECT_NONFATAL_FAILURE(expect_ok(status), "tierq recover");
+}
+
 // Five volumes are of an unrecovered copy, and etcd is lost.
 class CopiedMajorityTest : public IdleOriginalTest {
  protected:

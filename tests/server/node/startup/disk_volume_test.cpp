@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "server/node/cluster_fixture.h"
 #include "server/node/startup/volume_importer.h"
@@ -241,6 +242,25 @@ TEST_F(DiskVolumeTest, NodeStartsWithoutAVolumeWhoseReadsFailSlowly) {
   run_for(35s);
   const NodeInfo node = fetch_map().nodes[0];
   EXPECT_TRUE(node.up && !node.disks[0].failed && node.disks[1].failed);
+}
+
+using KnownIssueDiskVolume = DiskVolumeTest;
+
+// Each read takes 12 s and fails for `slow_duration`. The volume is healthy afterwards.
+TEST_F(KnownIssueDiskVolume, ThatWasSlowInTwoRecoveriesRejoinsOnceItIsHealthy) {
+  start_cluster();
+  const auto is_failed_after = [&](Duration slow_duration) {
+    get_directory(1).read_error = absl::DataLossError("Input/output error");
+    get_directory(1).read_error_suffix = ".shards";
+    get_directory(1).read_error_delay = 12s;
+    restart_node(0);
+    run_for(slow_duration);
+    get_directory(1).read_error = absl::OkStatus();
+    run_for(2min);
+    return fetch_map().nodes[0].disks[1].failed;
+  };
+  EXPECT_FALSE(is_failed_after(5s));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_failed_after(60s)), "is_failed_after");
 }
 
 TEST_F(DiskVolumeTest, UnwritableVolumeIsRefusedBeforeTheUpgradeIsFinalized) {

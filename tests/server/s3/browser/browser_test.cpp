@@ -187,6 +187,34 @@ TEST_F(BrowserTest, ADelayedAnonymousReadOfAPartBeginsNoResponseOfThePrivateBuck
   EXPECT_THAT(outcomes, testing::ElementsAre("AccessDenied", "AccessDenied"));
 }
 
+using KnownIssueAnonymousResponse = BrowserTest;
+
+// The object's lookup outlasts the lease on the ACL. The last check then reads the ACL, and after it the CORS rules.
+TEST_F(KnownIssueAnonymousResponse, DoesNotBeginAfterItsBucketBecamePrivate) {
+  make_bucket_public();
+  run_call({"PUT", "/bucket/key", "data"});
+  const auto read_with_slow_lookup = [&](int slow_lookup_index) {
+    EXPECT_EQ(put_acl("public-read"), "200");
+    simulator.run_for(1s);
+    store.get_delay = [slow_lookup_index, index = std::optional<int>()](Step step, const Bytes& key) mutable {
+      if (key == "obucket/key" && step == Step::kOpen) {
+        index = 0;
+        return 500ms;
+      }
+      return index && key.starts_with('c') && (*index)++ == slow_lookup_index ? 3000ms : 1ms;
+    };
+    start_call(make_unsigned_call("GET", "/first:bucket/key"), 1);
+    simulator.run_for(600ms);
+    EXPECT_EQ(put_acl("private"), "200");
+    EXPECT_EQ(outcomes.back(), "");
+    simulator.run_for(5s);
+    return outcomes.back();
+  };
+  EXPECT_EQ(read_with_slow_lookup(0), "AccessDenied");
+  const std::string outcome = read_with_slow_lookup(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(outcome, "AccessDenied"), "200");
+}
+
 using KnownIssuePublicBucket = BrowserTest;
 
 TEST_F(KnownIssuePublicBucket, TheBucketsAclOpensOnlyItsListing) {

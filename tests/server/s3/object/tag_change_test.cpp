@@ -1,5 +1,6 @@
 // Changes of tags on a simulated cluster, at their limits.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "server/s3/load_fixture.h"
 
@@ -46,6 +47,24 @@ TEST_P(TagChangeTest, SucceedsBesideWritersOfItsKey) {
 TEST_P(TagChangeTest, KeepsItsClientWaitingWithoutAnEarlySuccess) {
   put_object(*client_, "/bucket/key", 1);
   EXPECT_TRUE(put_tags(0).has_interim_responses);
+}
+
+using KnownIssueTagChange = TagChangeTest;
+INSTANTIATE_TEST_SUITE_P(Seed, KnownIssueTagChange, testing::Values(1));
+
+TEST_P(KnownIssueTagChange, EndsBeforeTheFirstInterimResponseWhateverTheObjectsSize) {
+  const auto measure_seconds = [&](std::size_t object_size) {
+    set_policy({client_}, {});
+    put_object(*client_, "/bucket/key", object_size);
+    set_policy({client_}, {.limit = 5});
+    run_for(15s);
+    const Duration start_time = get_time();
+    EXPECT_EQ(put_tags(0).get_outcome(), "200");
+    return to_seconds(get_time() - start_time);
+  };
+  EXPECT_LT(measure_seconds(1), 5);
+  const double duration_seconds = measure_seconds(20 * kStripeSize);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(duration_seconds, 50), "duration_seconds");
 }
 
 }  // namespace
