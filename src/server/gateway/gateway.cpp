@@ -9,6 +9,7 @@
 #include "scheduling/resources/cpu_account.h"
 #include "server/gateway/native/native_server.h"
 #include "server/gateway/object/object_store.h"
+#include "server/gateway/spare_node_prober.h"
 #include "server/gateway/startup_cache.h"
 
 namespace tierq {
@@ -85,6 +86,7 @@ class ObjectGateway final : public Gateway {
   void start_usage_reports() override {
     ControllerLink& link = maps_.get_controller_link();
     usage_reporter_.emplace(link, [this, thread_id = link.get_runtime().get_random().draw_bits()](Duration lost_time) {
+      spare_node_prober_.start_probes();
       return control::ReportUsage{thread_id, take_usage_report(), lost_time, process_id_, maps_.list_failing_nodes()};
     });
   }
@@ -158,6 +160,7 @@ class ObjectGateway final : public Gateway {
   rpc::Server server_;
   MapClient maps_;
   LeaseRenewer lease_renewer_{maps_};
+  SpareNodeProber spare_node_prober_{maps_};
   std::map<TenantId, TenantPolicy> early_policies_;  // Those that arrived before the map.
   TenantClient tenants_;
   TenantPoller tenant_poller_{maps_, tenants_};

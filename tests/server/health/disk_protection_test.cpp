@@ -143,6 +143,23 @@ TEST_F(DiskProtectionTest, StopCheckDoesNotRelyOnADrainedNodeThatNoGatewayCalls)
   EXPECT_EQ(find_obstacle({0, 9}), "");
 }
 
+TEST_F(DiskProtectionTest, StopCheckCountsANodeWithoutSlotsWhileTheGatewayReachesIt) {
+  start_with_nodes(9);
+  expect_ok(run_task(cluster_->get_admin().set_rebalance_paused(true)));
+  expect_ok(cluster_->add_node().status());
+  run_for(3s);
+  ASSERT_EQ(run_task(cluster_->get_admin().list_nodes()).value().at(9).slot_count, 0);
+  EXPECT_EQ(find_obstacle({0, 1}), "");
+
+  cut_gateway_link(9);
+  run_for(6s);
+  EXPECT_THAT(find_obstacle({0, 1}), HasSubstr("fewer than 8"));
+  cluster_->heal_partitions();
+  ASSERT_TRUE(wait_until([&] { return find_obstacle({0, 1}).empty(); }));
+  for (const NodeId node : {0, 1}) kill_node(node);
+  write_keys(kStripeLayout);
+}
+
 // The repair of the moving slots takes long, because the reads of their migration source do.
 TEST_F(DiskProtectionTest, DrainIntoTheLargestRackNamesThatRackAndProtectsNewWrites) {
   start_with_labels("aaabbbcccc", &SimCluster::set_rack);

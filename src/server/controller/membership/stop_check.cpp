@@ -62,7 +62,7 @@ class StopCheck {
       verdict.obstacle += fmt::format(" ({} groups are blocked in all)", verdict.blocked_group_count);
     if (verdict.obstacle.empty() && lacks_writable_nodes()) {
       verdict.obstacle = fmt::format(
-          "fewer than {} nodes with slots and free space would be left to store a write's shards", kMinWriteNodeCount);
+          "fewer than {} nodes would be left that are usable and have space for a write's shards", kMinWriteNodeCount);
     }
     return verdict;
   }
@@ -70,10 +70,14 @@ class StopCheck {
  private:
   [[nodiscard]] bool is_running(DiskId disk) const { return map_.is_disk_up(disk) && !is_stopped_[disk.node]; }
 
-  // No gateway calls a node without slots, so none would report that it cannot reach it.
+  // Whether the gateways would report that they cannot reach `node`. Those of 0.7.0 have no `SpareNodeProber`.
+  [[nodiscard]] bool is_monitored(NodeId node) const {
+    return is_member_[node] || (map_.is_upgrade_finalized() && !map_.nodes[node].draining);
+  }
+
   [[nodiscard]] bool lacks_writable_nodes() const {
     const auto is_available = [this](DiskId disk) {
-      return !is_stopped_[disk.node] && is_member_[disk.node] && (is_cluster_full_ || !reports_.is_full(disk));
+      return !is_stopped_[disk.node] && is_monitored(disk.node) && (is_cluster_full_ || !reports_.is_full(disk));
     };
     return !map_.groups.empty() && count_target_nodes(map_, is_available) < kMinWriteNodeCount;
   }
