@@ -97,6 +97,7 @@ enum class MessageType : std::uint8_t {
   kListTenantTerms = 148,
   kChangeRepairSettings = 149,
   // Version 0.6.0 has used 150.
+  kReportLateNode = 153,
 
   // Recovery: 160 to 169. That of version 0.6.0 used 76 and 82.
   kDescribeReplicas = 160,

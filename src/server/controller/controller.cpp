@@ -5,6 +5,7 @@
 #include <array>
 #include <memory>
 
+#include "control/client/late_node_messages.h"
 #include "net/rpc/call.h"
 #include "runtime/signal.h"
 #include "server/controller/credit_query.h"
@@ -190,6 +191,7 @@ class ControllerProcess final : public Controller {
     status.unreachable_nodes = terms_.find_prober()->describe_unreachable_nodes();
     std::ranges::move(get_leader().get_maps().get_flap_damper().describe_held_nodes(),
                       std::back_inserter(status.unreachable_nodes));
+    std::ranges::move(get_leader().get_health().describe_late_nodes(), std::back_inserter(status.unreachable_nodes));
     for (const auto& [node, volume] : terms_.get_rollback_detector().get_refused_volumes()) {
       if (!volume.is_ancestor) status.refused_volumes.push_back(volume.reason);
     }
@@ -505,6 +507,11 @@ class ControllerProcess final : public Controller {
         terms_.find_prober()->record_failures(server_.get_peer_host(responder.get_session_id()), request.failing_nodes);
       responder.send_reply({get_leader().get_activity().store_report(std::move(request))});
     });
+    register_leader_handler<control::ReportLateNode>(
+        rpc::Access::kCluster, [this](auto request, const auto& responder) {
+          get_leader().get_health().record_late_node(request.node, runtime_.now());
+          responder.send_reply({});
+        });
     register_leader_handler<control::ReportStorage>(rpc::Access::kCluster,
                                                     [this](control::ReportStorage request, const auto& responder) {
                                                       StorageTable& storage = get_leader().get_health().get_storage();

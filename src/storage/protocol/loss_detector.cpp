@@ -27,8 +27,8 @@ constexpr int kSilenceDivisor = 8;
 
 }  // namespace
 
-LossDetector::LossDetector(MapClient& maps)
-    : maps_(maps), runtime_(maps.get_client().get_runtime()), check_time_(runtime_.now()) {}
+LossDetector::LossDetector(MapClient& maps, const LateNodeReporter& reporter)
+    : maps_(maps), reporter_(reporter), runtime_(maps.get_client().get_runtime()), check_time_(runtime_.now()) {}
 
 void LossDetector::add_holders(GroupId group, Epoch epoch, const DiskList& disks) {
   const ClusterMap& map = maps_.get_map();
@@ -74,12 +74,13 @@ bool LossDetector::has_known_fault() const {
 }
 
 // Otherwise a restoration would send their shards to late nodes again. It has done so if a node that an earlier check
-// gave up is a holder once more. With failure domains, a stripe may need all nine shards.
+// gave up is a holder once more. With failure domains, a stripe may need all nine shards, unless the node is reported.
 bool LossDetector::can_replace_nodes(const absl::btree_set<NodeId>& late_nodes) const {
   const ClusterMap& map = maps_.get_map();
   if (std::ranges::any_of(late_nodes, [&](NodeId node) { return unanswered_nodes_.contains(node); })) return false;
-  const bool has_domains = std::ranges::any_of(
-      late_nodes, [&](NodeId node) { return !map.nodes[node].rack.empty() || !map.nodes[node].zone.empty(); });
+  const bool has_domains = std::ranges::any_of(late_nodes, [&](NodeId node) {
+    return (!map.nodes[node].rack.empty() || !map.nodes[node].zone.empty()) && !reporter_.is_reported(node);
+  });
   const auto is_prompt = [&](DiskId disk) {
     return !late_nodes.contains(disk.node) && !is_node_late(maps_, disk.node);
   };

@@ -8,6 +8,7 @@
 
 #include "base/task.h"
 #include "control/client/map_client.h"
+#include "storage/protocol/late_node_reporter.h"
 #include "storage/protocol/messages.h"
 
 namespace tierq {
@@ -30,7 +31,7 @@ inline constexpr GroupId kAllGroups = std::numeric_limits<GroupId>::max();
 // Its memory and its messages are bounded by the size of the cluster, whatever the size of the write.
 class LossDetector {
  public:
-  explicit LossDetector(MapClient& maps);
+  LossDetector(MapClient& maps, const LateNodeReporter& reporter);
 
   // The write relies on `disks` for a stripe of `group`, which they have stored or reported since the detector was
   // created. `epoch` is that of the map before they did.
@@ -70,6 +71,7 @@ class LossDetector {
   Task<absl::btree_set<DiskId>> probe_holders(TimePoint deadline);
 
   MapClient& maps_;
+  const LateNodeReporter& reporter_;
   Runtime& runtime_;
   TimePoint check_time_;  // When the last check began.
   Duration check_duration_{};

@@ -32,7 +32,7 @@ RedundancyCheck::RedundancyCheck(StripeRestorer& restorer, const Bytes& key, Rec
       runtime_(maps_.get_client().get_runtime()),
       key_(key),
       record_(record),
-      losses_(maps_),
+      losses_(maps_, restorer.get_late_nodes()),
       group_count_(maps_.get_map().groups.size()) {}
 
 GroupId RedundancyCheck::find_group(std::string_view key) const {

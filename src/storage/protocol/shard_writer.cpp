@@ -36,15 +36,21 @@ constexpr Duration kRefusalLifetime = 1s;
 // A disk is late if its wait exceeds twice the median member's by this many I/O times.
 constexpr int kLateIoCount = 16;
 
+// A stripe that has enough shards waits this long for one that protects a failure domain, before it reports the node.
+// It exceeds the time after which a silent node is given up.
+constexpr Duration kMaxSpreadDelay = 2s;
+
 // The writes of one stripe.
 class WriteRound {
  public:
-  WriteRound(MapClient& maps, ShardWriter::DiskWaits& waits, ShardWriter::Refusals& refusals, const StripeRef& stripe,
-             std::span<const SharedView> shards, const IoContext& context)
+  WriteRound(MapClient& maps, ShardWriter::DiskWaits& waits, ShardWriter::Refusals& refusals,
+             LateNodeReporter& late_nodes, const StripeRef& stripe, std::span<const SharedView> shards,
+             const IoContext& context)
       : maps_(maps),
         runtime_(maps.get_client().get_runtime()),
         waits_(waits),
         refusals_(refusals),
+        late_nodes_(late_nodes),
         stripe_(stripe),
         shards_(shards),
         context_(context),
@@ -120,6 +126,7 @@ class WriteRound {
 
   // Starts the writes that the stripe still needs.
   NextStep start_writes() {
+    if (bypass_time_ == kNever && durable_.count() >= required_count_) bypass_time_ = runtime_.now() + kMaxSpreadDelay;
     if (!start_replacements()) return NextStep::kRetryShortage;
     start_spreading_writes();
     if (needs_outstanding_writes() || start_spreading_release()) return NextStep::kAwaitWrites;
@@ -283,6 +290,15 @@ class WriteRound {
     return spread;
   }
 
+  // Whether the stripe no longer waits for `node` to lower its deficit. Call it only for a node that could.
+  [[nodiscard]] bool check_node_bypassed(NodeId node) const {
+    if (bypass_time_ == kNever) return false;
+    // Only a full wait renews a report, so writes wait again once the link can carry them.
+    const bool has_waited = runtime_.now() >= bypass_time_;
+    if (has_waited) late_nodes_.start_report(node);
+    return late_nodes_.is_reported(node) && (has_waited || !check_node_usable(maps_, node));
+  }
+
   // Whether a write in `state` to a usable disk would lower the deficit of the durable ones. An active write counts
   // whatever its disk, because it gets a replacement only once a health check has changed its state.
   [[nodiscard]] bool may_lower_deficit(State state) const {
@@ -290,7 +306,7 @@ class WriteRound {
     return std::ranges::any_of(writes_, [&](const Write& write) {
       const auto [shard_index, disk] = write.location;
       return write.state == state && (state == State::kActive || check_disk_usable(maps_, disk)) &&
-             spread.get_deficit_with(shard_index, disk.node) < spread.get_deficit();
+             spread.get_deficit_with(shard_index, disk.node) < spread.get_deficit() && !check_node_bypassed(disk.node);
     });
   }
 
@@ -320,7 +336,7 @@ class WriteRound {
       for (std::size_t index = 0; index < shards_.size(); ++index) {
         if ((!is_member || location_.get_member(map, index).node == node) &&
             spread.get_deficit_with(index, node) < deficit && check_node_delayed(maps_, node) &&
-            !list_shard_targets(map, node, can_take_shard).empty())
+            !list_shard_targets(map, node, can_take_shard).empty() && !check_node_bypassed(node))
           return true;
       }
     }
@@ -362,8 +378,9 @@ class WriteRound {
   }
 
   [[nodiscard]] bool has_outstanding_release() const {
-    return std::ranges::any_of(writes_, [](const Write& write) {
-      return write.released_index && (write.state == State::kActive || write.state == State::kOverdue);
+    return std::ranges::any_of(writes_, [this](const Write& write) {
+      return write.released_index && (write.state == State::kActive || write.state == State::kOverdue) &&
+             !check_node_bypassed(write.location.disk.node);
     });
   }
 
@@ -423,6 +440,8 @@ class WriteRound {
         return std::ranges::any_of(
             writes_, [&](const Write& write) { return write.location.disk.node == member && write.state == state; });
       };
+      if (substitute.state == State::kActive && check_node_bypassed(substitute.location.disk.node)) continue;
+      if (!has_member_write(State::kDurable) && check_node_bypassed(member)) continue;
       if (substitute.state == State::kActive || has_member_write(State::kActive)) return true;
       if (has_member_write(State::kDurable)) {
         substitute.state = State::kReleased;
@@ -589,6 +608,7 @@ class WriteRound {
   Runtime& runtime_;
   ShardWriter::DiskWaits& waits_;
   ShardWriter::Refusals& refusals_;
+  LateNodeReporter& late_nodes_;
   const StripeRef& stripe_;
   std::span<const SharedView> shards_;
   ShardChecksums checksums_;
@@ -599,6 +619,7 @@ class WriteRound {
   std::uint64_t modeled_size_;
   Cost cost_;
   TimePoint start_time_ = runtime_.now();
+  TimePoint bypass_time_ = kNever;
   Duration late_wait_ = kLateIoCount * maps_.get_map().disk_profile.get_unit_cost();  // Plus twice the median wait.
   absl::InlinedVector<Write, kGroupSize> writes_;
   std::size_t max_write_count_ = kMaxWriteCount;
@@ -637,7 +658,8 @@ Task<Result<StoredShards>> ShardWriter::write_shards(StripeRef stripe, Bytes dat
     std::ranges::transform(code_.encode_stripe(content, coded), shards.begin(),
                            [&](std::string_view shard) { return SharedView{shard, buffers}; });
   }
-  WriteRound round(maps_, waits_, refusals_, stripe, std::span(shards).first(layout.get_shard_count()), context);
+  WriteRound round(maps_, waits_, refusals_, late_nodes_, stripe, std::span(shards).first(layout.get_shard_count()),
+                   context);
   co_return co_await round.run_round(present);
 }
 

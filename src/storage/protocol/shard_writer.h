@@ -4,6 +4,7 @@
 
 #include "control/client/map_client.h"
 #include "storage/protocol/io_context.h"
+#include "storage/protocol/late_node_reporter.h"
 #include "storage/protocol/record_reader.h"
 #include "storage/protocol/stripe_ref.h"
 #include "storage/store/erasure_code.h"
@@ -28,7 +29,7 @@ class ShardWriter {
   };
   using Refusals = absl::flat_hash_map<std::pair<NodeId, std::uint8_t>, Refusal>;
 
-  explicit ShardWriter(MapClient& maps) : maps_(maps) {}
+  explicit ShardWriter(MapClient& maps) : maps_(maps), late_nodes_(maps) {}
 
   // Encodes `data`, and succeeds once all shards but one are durable on distinct nodes. Where too few members answer in
   // time, substitutes outside the group or the members' other disks take their shards. The shards `present` are durable
@@ -38,11 +39,14 @@ class ShardWriter {
   // Keeps the members' quotes for later writes. One lookup ends before all of them have answered.
   void record_quotes(std::string_view key, const Lookup& lookup);
 
+  [[nodiscard]] const LateNodeReporter& get_late_nodes() const { return late_nodes_; }
+
  private:
   MapClient& maps_;
   ErasureCode code_;
   DiskWaits waits_;
   Refusals refusals_;
+  LateNodeReporter late_nodes_;
 };
 
 }  // namespace tierq

@@ -20,8 +20,9 @@ bool has_node(const ShardLocations& locations, NodeId node) {
 
 // Whether a further shard on a usable or delayed node would lower the deficit of a stripe of `record` that has shards
 // at `locations`. A delayed node that the record names has probably only failed to answer, and a copy would delay it
-// more.
-bool can_lower_deficit(MapClient& maps, std::string_view key, const Record& record, const ShardLocations& locations) {
+// more. A node that was reported as late does not count.
+bool can_lower_deficit(MapClient& maps, const LateNodeReporter& late_nodes, std::string_view key, const Record& record,
+                       const ShardLocations& locations) {
   const ClusterMap& map = maps.get_map();
   const Layout& layout = record.layout;
   const DomainSpread spread = make_spread(map, KeyLocation(key, map.groups.size()), layout, locations);
@@ -35,7 +36,8 @@ bool can_lower_deficit(MapClient& maps, std::string_view key, const Record& reco
     const auto node = static_cast<NodeId>(id);
     if (has_node(locations, node)) continue;
     for (std::size_t index = 0; index < layout.get_shard_count(); ++index) {
-      if (spread.get_deficit_with(index, node) < deficit && !list_shard_targets(map, node, is_usable).empty())
+      if (spread.get_deficit_with(index, node) < deficit && !list_shard_targets(map, node, is_usable).empty() &&
+          !late_nodes.is_reported(node))
         return true;
     }
   }
@@ -56,7 +58,8 @@ ShardLocations select_counted_shards(const ClusterMap& map, const StripeRef& str
 }
 
 // Whether the members alone hold enough shards and records. A member without a shard to hold reports it as present.
-bool has_enough_members(MapClient& maps, std::string_view key, const Lookup& lookup) {
+bool has_enough_members(MapClient& maps, const LateNodeReporter& late_nodes, std::string_view key,
+                        const Lookup& lookup) {
   const auto is_present = [](const std::optional<ShardStatus>& shard) { return shard && shard->present; };
   const Layout& layout = lookup.record.layout;
   const KeyLocation location(key, maps.get_map().groups.size());
@@ -65,7 +68,8 @@ bool has_enough_members(MapClient& maps, std::string_view key, const Lookup& loo
     if (is_present(lookup.shards[index])) present.push_back({index, location.get_member(maps.get_map(), index)});
   }
   return std::ranges::count_if(lookup.shards, is_present) >= static_cast<std::ptrdiff_t>(kCommitQuorum) &&
-         present.size() + 1 >= layout.get_shard_count() && !can_lower_deficit(maps, key, lookup.record, present);
+         present.size() + 1 >= layout.get_shard_count() &&
+         !can_lower_deficit(maps, late_nodes, key, lookup.record, present);
 }
 
 }  // namespace
@@ -83,7 +87,7 @@ Task<Result<StoredShards>> StripeRestorer::restore_stripe(StripeRef stripe, IoCo
   ShardHolders holders = co_await reader_.locate_shards(stripe, IoClass::kRepair, context.deadline);
   const ShardLocations present = select_counted_shards(maps_.get_map(), stripe, holders);
   if (select_independent_shards(maps_.get_map(), stripe.key, holders).size() + 1 >= layout.get_shard_count() &&
-      !can_lower_deficit(maps_, stripe.key, stripe.record, present)) {
+      !can_lower_deficit(maps_, get_late_nodes(), stripe.key, stripe.record, present)) {
     co_return StoredShards{.locations = present, .durable = present};
   }
 
@@ -117,7 +121,7 @@ Task<Result<DiskList>> StripeRestorer::restore_committed_record(const Bytes& key
   if (record.version != version) co_return absl::DataLossError("the record of the stripe was deleted or replaced");
 
   DiskList disks;
-  if (!has_enough_members(maps_, key, *lookup)) {
+  if (!has_enough_members(maps_, get_late_nodes(), key, *lookup)) {
     Result<DiskList> holders = co_await restore_shards(key, record, context);
     if (!holders.ok()) co_return holders;
     disks = std::move(*holders);

@@ -22,6 +22,7 @@ class StripeRestorer {
   Task<Result<DiskList>> restore_committed_record(const Bytes& key, Version version, IoContext context);
 
   [[nodiscard]] MapClient& get_maps() const { return maps_; }
+  [[nodiscard]] const LateNodeReporter& get_late_nodes() const { return writer_.get_late_nodes(); }
 
  private:
   Task<Result<StoredShards>> restore_stripe(StripeRef stripe, IoContext context);

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include <gmock/gmock.h>
 
 #include "control/client/map_client.h"
@@ -148,26 +146,83 @@ TEST_F(FailureDomainTest, WritesWaitForTheNinthShardOfANodeBehindASaturatedLink)
   EXPECT_EQ(unprotected_count, 0);
 }
 
-using KnownIssueSlowRack = FailureDomainTest;
+// Writes saturate the link of node 0, whose rack has no spare node.
+class SlowRackTest : public FailureDomainTest {
+ protected:
+  static constexpr int kWriteCount = 160;
 
-TEST_F(KnownIssueSlowRack, WritesThatSaturateTheOnlyLinkForTheirNinthShardSucceed) {
-  start_in_racks(9, 3);
-  cluster_->get_node_process(0).set_link_capacity({.bits_per_second = 20e6});
-  constexpr int kWriteCount = 160;
-  int finished_count = 0;
-  int failure_count = 0;
-  const auto write_object = [&](int key) -> Task<> {
+  void start_slow_cluster() {
+    config_.reports_usage = true;
+    start_in_racks(9, 3);
+    cluster_->get_node_process(0).set_link_capacity({.bits_per_second = 20e6});
+  }
+
+  Task<> write_object(int key) {
     const Layout layout = Layout::for_size(kStripeSize);
     const auto writer = co_await get_objects().create_object(make_context(), std::to_string(key) + "-large", layout);
     Status status = writer.status();
     if (status.ok()) status = co_await (*writer)->write_stripe(0, Bytes(layout.size, 'x'), get_deadline());
-    failure_count += status.ok() ? 0 : 1;
-    ++finished_count;
-  };
+    failure_count_ += status.ok() ? 0 : 1;
+    ++finished_count_;
+  }
+
+  int finished_count_ = 0;
+  int failure_count_ = 0;
+};
+
+TEST_F(SlowRackTest, WritesThatSaturateTheOnlyLinkForTheirNinthShardSucceed) {
+  start_slow_cluster();
   TaskScope tasks;
   for (int key = 0; key < kWriteCount; ++key) tasks.spawn(write_object(key));
-  ASSERT_TRUE(wait_until([&] { return finished_count == kWriteCount; }));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
+  ASSERT_TRUE(wait_until([&] { return finished_count_ == kWriteCount; }));
+  EXPECT_EQ(failure_count_, 0);
+
+  // No write has committed, so only the gateway's report can have told the leader.
+  EXPECT_THAT(fetch_unprotected_racks(), testing::IsSupersetOf({"rack-1", "rack-2"}));
+  EXPECT_THAT(monitoring::format_health(fetch_status()), testing::HasSubstr("node 0 answers too slowly"));
+  EXPECT_TRUE(wait_until([&] { return monitoring::format_health(fetch_status()) == "healthy"; }));
+}
+
+TEST_F(SlowRackTest, ObjectsOfSeveralStripesSucceed) {
+  start_slow_cluster();
+  constexpr int kObjectCount = 40;
+  const Layout layout = Layout::for_size(6 * kStripeSize);
+  const auto put_object = [&](int key) -> Task<> {
+    const auto writer = co_await get_objects().create_object(make_context(), std::to_string(key), layout);
+    Status status = writer.status();
+    for (std::uint32_t stripe = 0; stripe < layout.get_stripe_count() && status.ok(); ++stripe)
+      status = co_await (*writer)->write_stripe(stripe, Bytes(kStripeSize, 'x'), get_deadline());
+    if (status.ok()) status = co_await (*writer)->commit({}, get_deadline());
+    expect_ok(status);
+    ++finished_count_;
+  };
+  TaskScope tasks;
+  for (int key = 0; key < kObjectCount; ++key) tasks.spawn(put_object(key));
+  ASSERT_TRUE(wait_until([&] { return finished_count_ == kObjectCount; }));
+}
+
+TEST_F(SlowRackTest, NoWriteOmitsItsNinthShardWithoutALeader) {
+  start_slow_cluster();
+  for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
+    cluster_->kill_process(cluster_->get_controller_process(index));
+  TaskScope tasks;
+  for (int key = 0; key < kWriteCount; ++key) tasks.spawn(write_object(key));
+  constexpr Duration kDuration = 5s;
+  run_for(kDuration);
+  const double max_shard_count =
+      20e6 / 8 * to_seconds(kDuration) / (static_cast<double>(kStripeSize) / kDataShardCount);
+  EXPECT_LE(finished_count_ - failure_count_, max_shard_count);
+}
+
+TEST_F(FailureDomainTest, AWriteWaitsForTheNinthShardOfASlowDisk) {
+  start_in_racks(9, 3);
+  expect_ok(call_node(0, InjectFault{.kind = FaultKind::kSlowDisk,
+                                     .amount = 4 / to_seconds(config_.node.disk_profile.io_time)})
+                .status());
+  const TimePoint start_time = cluster_->get_simulator().now();
+  expect_ok(client_->write_key(0, kStripeLayout));
+  EXPECT_GT(cluster_->get_simulator().now() - start_time, 3s);
+  EXPECT_EQ(count_outside_shards(0), 6);
 }
 
 TEST_F(FailureDomainTest, WritesWaitOnlyASecondForASilentNodeWithoutAController) {

@@ -1,10 +1,13 @@
 #include "server/controller/health/health_monitor.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <array>
 #include <map>
 #include <set>
 
+#include "control/client/late_node_messages.h"
 #include "control/placement/failure_domains.h"
 #include "control/placement/filled_fraction.h"
 #include "control/placement/shard_targets.h"
@@ -82,11 +85,13 @@ std::vector<GroupId> list_doubtful_groups(const ClusterMap& map, const std::vect
   return ids;
 }
 
-// Substitutes may protect a stripe where its group does not, but the controllers do not know their shards.
+// Substitutes may protect a stripe where its group does not, but the controllers do not know their shards. A late node
+// may be the only possible substitute of any group.
 std::vector<std::string> list_unprotected_domains(const ClusterMap& map, const ReportTable& reports,
-                                                  const std::vector<SlotSet>& complete_slots, DomainLevel level) {
+                                                  const std::vector<SlotSet>& complete_slots, bool has_late_nodes,
+                                                  DomainLevel level) {
   std::set<std::string_view> labels;
-  bool needs_substitutes = !reports.have_nodes_seen_last_change();  // These may be in any domain.
+  bool needs_substitutes = has_late_nodes || !reports.have_nodes_seen_last_change();  // These may be in any domain.
   const auto add_labels = [&](GroupId id, SlotSet excluded_slots) {
     const DomainSpread spread = make_group_spread(map, reports, id, excluded_slots);
     needs_substitutes = needs_substitutes || !spread.is_readable();
@@ -147,6 +152,7 @@ void HealthMonitor::take_sample(TimePoint now) {
   repair_meter_.record_total(reports_.get_repaired_bytes(), now);
   rebalance_meter_.record_total(reports_.get_rebalanced_bytes(), now);
   storage_.remove_stale_reports();
+  std::erase_if(late_node_expiries_, [now](const auto& entry) { return entry.second <= now; });
 
   ClusterStatus status;
   describe_nodes(status);
@@ -162,6 +168,21 @@ void HealthMonitor::take_sample(TimePoint now) {
        .repair_load = status.repair_backlog_bytes > 0 ? compute_repair_load() : std::nullopt,
        .unreserved_fraction = 1 - (kReservationMargin * reservation / std::max(capacity, 1.0))},
       now);
+}
+
+void HealthMonitor::record_late_node(NodeId node, TimePoint now) {
+  late_node_expiries_[node] = now + control::ReportLateNode::kLeaderLifetime;
+}
+
+std::vector<std::string> HealthMonitor::describe_late_nodes() const {
+  std::vector<std::string> descriptions;
+  descriptions.reserve(late_node_expiries_.size());
+  for (const auto& [node, expiry] : late_node_expiries_) {
+    descriptions.push_back(fmt::format(
+        "node {} answers too slowly, so writes omit its shards. Check its link and CPU, or add a node to its rack",
+        node));
+  }
+  return descriptions;
 }
 
 std::optional<double> HealthMonitor::compute_repair_load() {
@@ -340,13 +361,15 @@ ClusterStatus HealthMonitor::make_status() const {
   for (std::size_t id = 0; id < map_.nodes.size(); ++id)
     node_capacities[id] = get_node_capacity(static_cast<NodeId>(id));
   status.outlook = compute_failure_outlook(map_, std::move(node_capacities));
+  const bool has_late_nodes = !late_node_expiries_.empty();
   const auto is_registered = [](const NodeInfo& node) { return !node.address.empty(); };
   if (std::optional<RackOutlook>& rack = status.outlook.rack) {
-    rack->unprotected_racks = list_unprotected_domains(map_, reports_, complete_slots, DomainLevel::kRack);
+    rack->unprotected_racks =
+        list_unprotected_domains(map_, reports_, complete_slots, has_late_nodes, DomainLevel::kRack);
     rack->has_enough_racks = can_protect_domains(map_, DomainLevel::kRack, is_registered);
   }
   if (std::ranges::any_of(map_.nodes, [](const NodeInfo& node) { return !node.zone.empty(); })) {
-    status.outlook.zone = {list_unprotected_domains(map_, reports_, complete_slots, DomainLevel::kZone),
+    status.outlook.zone = {list_unprotected_domains(map_, reports_, complete_slots, has_late_nodes, DomainLevel::kZone),
                            can_protect_domains(map_, DomainLevel::kZone, is_registered)};
   }
   return status;

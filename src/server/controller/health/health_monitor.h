@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "control/client/cluster_status.h"
 #include "server/controller/health/progress_meter.h"
 #include "server/controller/health/repair_pacer.h"
@@ -37,6 +39,10 @@ class HealthMonitor {
   [[nodiscard]] RepairSettings get_repair_settings() const {
     return state_.get_repair_overrides().resolve_settings(configured_deadline_);
   }
+
+  // See `control::ReportLateNode`.
+  void record_late_node(NodeId node, TimePoint now);
+  [[nodiscard]] std::vector<std::string> describe_late_nodes() const;
 
   StorageTable& get_storage() { return storage_; }
   [[nodiscard]] const StorageTable& get_storage() const { return storage_; }
@@ -76,6 +82,7 @@ class HealthMonitor {
   std::vector<DiskId> repair_disks_;
   Epoch repair_disks_epoch_ = 0;
   TimePoint sample_time_;
+  std::map<NodeId, TimePoint> late_node_expiries_;
   mutable CachedFraction deliverable_;
 };
 
