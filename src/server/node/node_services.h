@@ -93,7 +93,8 @@ class NodeServices {
   ShardInventory inventory_;
   TombstonePurger purger_;
   VotedEpochTable voted_epochs_{state_};
-  ImportService import_service_{state_, voted_epochs_, environment_.server};
+  ImportService import_service_{state_, voted_epochs_, environment_.server,
+                                [this] { reference_auditor_.handle_import(); }};
   MergeService merge_service_;
   GroupMerger merger_;
   MergeQueue merge_queue_;

@@ -71,7 +71,6 @@ class RecoveryTest(TmpfsTest):
         self.assert_command_succeeds(cluster, "group", "abandon", "--all", "--accept-data-loss")
         self.assertTrue(wait_until(lambda: client.send_request("GET", "/").status == 200, 40), "ListBuckets fails")
 
-    @expect_failure
     def test_the_health_recovers_after_all_objects_of_abandoned_groups_are_deleted(self):
         cluster = self.start_cluster(
             26, controller={"out_timeout": "4s", "scatter_width": 12, "groups_per_disk": 8, "write_timeout": "6s"},

@@ -5,12 +5,14 @@
 
 #include "server/node/gc/ended_membership_intervals.h"
 #include "server/node/index_prefetch.h"
+#include "server/node/repair/orphaned_stripe.h"
 #include "storage/protocol/stripe_spread.h"
 
 namespace tierq {
 namespace {
 
 constexpr Duration kLookupTimeout = 1s;
+constexpr Duration kOrphanCheckInterval = 10min;
 
 // Whether the copy of `id` on `node` protects a failure domain that the members' shards do not, until a slot moves.
 bool is_needed_for_domain(const ClusterMap& map, const Layout& layout, const ShardId& id, NodeId node) {
@@ -55,6 +57,7 @@ Task<> DirtyKeyChecker::check_dirty_keys() {
 
 Task<bool> DirtyKeyChecker::check_dirty_key(std::uint8_t disk_index, const Bytes& key) {
   if (node_.disks.is_failed(disk_index)) co_return false;
+  co_await recheck_orphaned_key(key);
   Result<std::vector<CatalogEntry>> entries = co_await node_.disks.list_shards(disk_index, key);
   if (!entries.ok() || node_.disks.is_failed(disk_index)) co_return false;
   bool is_resolved = has_own_shards(disk_index, key);
@@ -91,7 +94,23 @@ bool DirtyKeyChecker::has_own_shards(std::uint8_t disk_index, const Bytes& key) 
   Membership* membership = node_.memberships.find_membership(node_.memberships.locate_key(key).get_group());
   if (membership == nullptr || membership->disk_index != disk_index) return true;
   const Result<Record> record = node_.records.get_record(membership->membership_interval, key);
-  return record.ok() && !node_.memberships.recheck_record(*membership, key, *record);
+  return record.ok() && !node_.memberships.recheck_record(*membership, key, *record) &&
+         !membership->orphaned_keys.contains(key);
+}
+
+// The node may have missed the end of an import.
+Task<> DirtyKeyChecker::recheck_orphaned_key(const Bytes& key) {
+  const GroupId group = node_.memberships.locate_key(key).get_group();
+  Membership* membership = node_.memberships.find_membership(group);
+  if (membership == nullptr || !membership->orphaned_keys.contains(key)) co_return;
+  const Result<Record> record = node_.records.get_record(membership->membership_interval, key);
+  TimePoint& check_time = membership->orphaned_keys.at(key);
+  if (!record.ok() || (record->exists && node_.runtime.now() < check_time + kOrphanCheckInterval)) co_return;
+  check_time = node_.runtime.now();
+  const KeyedRecord entry{key, *record};
+  if ((co_await check_orphaned_stripe(node_.maps, entry)).value_or(true)) co_return;
+  membership = node_.memberships.find_membership(group);
+  if (membership != nullptr) membership->orphaned_keys.erase(key);
 }
 
 // A substitute can be removed once no member reports that it depends on it, and a member that missed both a commit and

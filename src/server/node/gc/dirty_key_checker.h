@@ -23,6 +23,7 @@ class DirtyKeyChecker {
   // Yields false if `key` needs another check.
   Task<bool> check_dirty_key(std::uint8_t disk_index, const Bytes& key);
   bool has_own_shards(std::uint8_t disk_index, const Bytes& key);
+  Task<> recheck_orphaned_key(const Bytes& key);
 
   // Versions below `quorum_base` are known to be overwritten. A lookup sets it, for the key's other versions.
   Task<ShardAction> choose_action(std::uint8_t disk_index, const ShardId& id, Version& quorum_base);

@@ -492,6 +492,17 @@ void MembershipTable::postpone_key(Membership& membership, const Bytes& key, Ver
   if (membership.needs_refill()) handlers_.on_inventory_needed();
 }
 
+void MembershipTable::record_import() {
+  ++import_count_;
+  for (const auto& [group, membership] : memberships_) {
+    if (std::exchange(membership->orphaned_keys, {}).empty()) continue;
+    membership->needs_inventory = true;
+    membership->update_inventory_state();
+    mark_unsettled(*membership);
+    handlers_.on_inventory_needed();
+  }
+}
+
 void MembershipTable::add_postponed_bytes(Membership& membership, std::uint64_t byte_count,
                                           const Shortage& shortage) const {
   if (!membership.postponed) {
@@ -507,7 +518,7 @@ std::vector<std::uint32_t> MembershipTable::find_missing_stripes(const Membershi
                                                                  const Record& record) {
   std::vector<std::uint32_t> stripes;
   const std::uint8_t shard_index = locate_key(key).get_shard_index(membership.slot);
-  if (!record.has_shard(shard_index)) return stripes;
+  if (!record.has_shard(shard_index) || membership.orphaned_keys.contains(key)) return stripes;
   for (ShardId id{key, record.version, 0, shard_index}; id.stripe < record.layout.get_stripe_count(); ++id.stripe) {
     if (!disks_.get_shards(membership.disk_index).contains_shard(id).value_or(false)) stripes.push_back(id.stripe);
   }

@@ -141,6 +141,10 @@ struct Membership {
   // pass examines the same keys, and is reset by any other finding (journal/1836-drain-beside-lost-objects.md).
   std::optional<absl::btree_set<NodeId>> lost_key_substitutes;
 
+  // The keys that `check_orphaned_stripe` has accepted, and when. They do not count as missing, but stay in the
+  // dirty-key queue, because an import may restore their objects.
+  absl::btree_map<Bytes, TimePoint> orphaned_keys;
+
   // Draining nodes and substitutes that have answered for every postponed key that they lack its shard.
   absl::btree_set<NodeId> unneeded_nodes;
 
@@ -303,6 +307,10 @@ class MembershipTable {
   // Takes `key`, which must be listed, off the missing list until the next inventory. `version` is that of its record.
   void postpone_key(Membership& membership, const Bytes& key, Version version, const Shortage& shortage) const;
 
+  // Call after an import. Makes the `Membership::orphaned_keys` of all groups count as missing again.
+  void record_import();
+  [[nodiscard]] std::uint64_t get_import_count() const { return import_count_; }
+
   // Whether the map assigns shard `id` to the node's disk `disk_index`.
   [[nodiscard]] bool is_assigned_disk(std::uint8_t disk_index, const ShardId& id) const;
 
@@ -343,6 +351,7 @@ class MembershipTable {
   absl::btree_map<GroupId, MembershipPtr> memberships_;
   absl::btree_map<GroupId, MembershipPtr> unsettled_memberships_;
   GroupId next_verified_group_ = 0;
+  std::uint64_t import_count_ = 0;
   absl::btree_map<Epoch, std::size_t> counts_by_swept_epoch_;
   absl::btree_set<GroupId> unsynced_groups_;
   absl::btree_set<GroupId> repair_groups_;

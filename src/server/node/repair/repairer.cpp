@@ -6,6 +6,7 @@
 
 #include "net/rpc/call.h"
 #include "runtime/completion.h"
+#include "server/node/repair/orphaned_stripe.h"
 #include "storage/protocol/record_reader.h"
 #include "storage/protocol/stripe_spread.h"
 
@@ -324,6 +325,7 @@ Task<> Repairer::finish_key(Membership& membership, std::list<KeyRepair>::iterat
   const bool may_be_outdated = shortage ? shortage->max_missing_count > kGroupSize - kDataShardCount
                                         : absl::IsUnavailable(status) || absl::IsAborted(status);
   if (may_be_outdated && !co_await has_current_record(membership, key)) shortage.reset();
+  if (shortage && may_be_outdated && !shortage->may_have_copies) co_await mark_if_orphaned(membership, *repair);
   membership.keys_in_repair.erase(repair);
   node_.memberships.check_key(key);
   if (membership.is_complete() &&
@@ -359,6 +361,17 @@ Task<bool> Repairer::has_current_record(const Membership& membership, const Byte
   if (!lookup.ok() || !own_version.ok()) co_return false;
   if (lookup->record.version != *own_version) node_.memberships.request_merge(membership.membership_interval.group);
   co_return lookup->record.version == *own_version;
+}
+
+Task<> Repairer::mark_if_orphaned(Membership& membership, const KeyRepair& repair) {
+  const std::uint64_t import_count = node_.memberships.get_import_count();
+  const KeyedRecord entry{repair.key, repair.record};
+  const Result<bool> is_orphaned = co_await check_orphaned_stripe(node_.maps, entry);
+  if (!is_orphaned.value_or(false) || import_count != node_.memberships.get_import_count()) co_return;
+  membership.orphaned_keys[entry.key] = node_.runtime.now();
+  WriteBatch batch;
+  node_.dirty_keys.stage_key(batch, membership.disk_index, entry.key);
+  if (!batch.mutations.empty()) node_.storage.write(std::move(batch));
 }
 
 // The square of the seconds that the disk needs for its missing shards. The sources then favour the targets that lag,

@@ -55,6 +55,9 @@ class Repairer {
   Task<> finish_key(Membership& membership, std::list<KeyRepair>::iterator repair);
   Task<bool> has_current_record(const Membership& membership, const Bytes& key);
 
+  // Requires that the stripe of `repair` has too few shards to read.
+  Task<> mark_if_orphaned(Membership& membership, const KeyRepair& repair);
+
   // These yield a shortage if the member cannot get the shard until the map or the free space changes.
   using Outcome = Result<std::optional<Shortage>>;
   Task<Outcome> restore_shard(const Membership& membership, StripeRef stripe);

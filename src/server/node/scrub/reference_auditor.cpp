@@ -77,6 +77,16 @@ void ReferenceAuditor::request_full_audit() {
   signal_.notify();
 }
 
+void ReferenceAuditor::handle_import() {
+  if (abandonment_epoch_ == 0) return;
+  for (const auto& [group, membership] : node_.memberships.get_memberships()) {
+    if (!is_auditor(membership.get())) continue;
+    save_result({.group = group, .incomplete_count = get_result(group).incomplete_count});
+    schedules_[group].due_time = TimePoint::min();
+  }
+  signal_.notify();
+}
+
 void ReferenceAuditor::describe_results(NodeReport& report) const {
   for (const auto& [group, schedule] : schedules_) {
     if (!is_auditor(node_.memberships.find_membership(group))) continue;
@@ -112,6 +122,7 @@ Task<> ReferenceAuditor::run_audits() {
 
 Task<Status> ReferenceAuditor::audit_group(MembershipPtr membership, bool is_full) {
   GroupResult result{membership->membership_interval.group, abandonment_epoch_};
+  const std::uint64_t import_count = node_.memberships.get_import_count();
   const bool logs_objects = get_result(result.group).incomplete_count == 0;
   // An abandoned group can return to an earlier record, whose stripes were collected in any group.
   is_full = is_full || node_.maps.get_map().groups[result.group].abandonment_epoch != 0;
@@ -141,6 +152,7 @@ Task<Status> ReferenceAuditor::audit_group(MembershipPtr membership, bool is_ful
     if (!status.ok()) co_return status;
     begin = page->next_key;
   }
+  if (import_count != node_.memberships.get_import_count()) result.abandonment_epoch = 0;
   save_result(result);
   co_return absl::OkStatus();
 }

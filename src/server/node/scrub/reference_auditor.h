@@ -23,6 +23,10 @@ class ReferenceAuditor {
   void handle_map_change(const MapChanges& changes);
 
   void request_full_audit();
+
+  // An import may have restored an object without all of its stripes, so the audits since an abandonment are repeated.
+  void handle_import();
+
   void describe_results(NodeReport& report) const;
 
  private:

@@ -15,16 +15,20 @@ Result<Membership*> find_joining_member(const NodeState& node, const RestoreReco
 
 }  // namespace
 
-ImportService::ImportService(NodeState node, VotedEpochTable& voted_epochs, rpc::Server& server)
+ImportService::ImportService(NodeState node, VotedEpochTable& voted_epochs, rpc::Server& server,
+                             std::function<void()> on_import)
     : node_(node), voted_epochs_(voted_epochs) {
   server.register_handler<RestoreRecords>(
       [this](const RestoreRecords& request, const auto& responder) { restore_records(request, responder); });
-  server.register_handler<RetryRepair>([this](RetryRepair /*request*/, const auto& responder) {
-    for (const auto& [group, membership] : node_.memberships.get_memberships()) {
-      if (membership->postponed) membership->postponed->retry_time = node_.runtime.now();
-    }
-    responder.send_reply({});
-  });
+  server.register_handler<RetryRepair>(
+      [this, on_import = std::move(on_import)](RetryRepair /*request*/, const auto& responder) {
+        for (const auto& [group, membership] : node_.memberships.get_memberships()) {
+          if (membership->postponed) membership->postponed->retry_time = node_.runtime.now();
+        }
+        node_.memberships.record_import();
+        on_import();
+        responder.send_reply({});
+      });
 }
 
 void ImportService::restore_records(const RestoreRecords& request, const rpc::Responder<RestoreRecords>& responder) {

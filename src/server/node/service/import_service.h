@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "net/rpc/server.h"
 #include "server/node/node_state.h"
 #include "server/node/startup/voted_epoch_table.h"
@@ -10,7 +12,8 @@ namespace tierq {
 // A member's side of the import of an old volume.
 class ImportService {
  public:
-  ImportService(NodeState node, VotedEpochTable& voted_epochs, rpc::Server& server);
+  // `on_import` runs at the end of each import.
+  ImportService(NodeState node, VotedEpochTable& voted_epochs, rpc::Server& server, std::function<void()> on_import);
 
  private:
   void restore_records(const RestoreRecords& request, const rpc::Responder<RestoreRecords>& responder);

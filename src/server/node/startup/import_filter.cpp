@@ -41,21 +41,6 @@ Task<Result<s3::Manifest>> read_manifest(MapClient& maps, const Bytes& key, cons
   co_return s3::decode_stored<s3::Manifest>(*content);
 }
 
-// Only an anchor names the head. It is among the stripes of the same segment, and usually the first.
-Task<Result<bool>> check_tail_stripe(MapClient& maps, const KeyedRecord& tail_stripe, TimePoint deadline) {
-  std::optional<Segment> segment = find_anchored_segment(tail_stripe.key, tail_stripe.record);
-  const std::vector<Bytes> segment_keys = list_segment_keys(tail_stripe.key);
-  for (auto key = segment_keys.begin(); !segment && key != segment_keys.end(); ++key) {
-    const Result<Lookup> lookup = co_await look_up_record(maps, *key, {.deadline = deadline});
-    if (!lookup.ok()) co_return lookup.status();
-    segment = find_anchored_segment(*key, lookup->record);
-  }
-  if (!segment) co_return false;
-  const Result<Lookup> head = co_await look_up_record(maps, segment->key, {.deadline = deadline});
-  if (!head.ok()) co_return head.status();
-  co_return head->record.version == segment->rank.version;
-}
-
 bool is_abort(std::string_view key, const Record& record) {
   return !is_tail_stripe_key(key) && get_client_key(key).starts_with(s3::kUploadKeyPrefix) &&
          s3::is_abort_tombstone(record);
@@ -134,11 +119,30 @@ ImportStage get_import_stage(std::string_view key, const Record& record) {
   return client_key.starts_with(s3::kPartKeyPrefix) ? ImportStage::kPart : ImportStage::kIndependent;
 }
 
+// Only an anchor names the head. It is among the stripes of the same segment, and usually the first.
+Task<Result<std::optional<KeyedRecord>>> look_up_head(MapClient& maps, const KeyedRecord& tail_stripe,
+                                                      TimePoint deadline) {
+  std::optional<Segment> segment = find_anchored_segment(tail_stripe.key, tail_stripe.record);
+  const std::vector<Bytes> segment_keys = list_segment_keys(tail_stripe.key);
+  for (auto key = segment_keys.begin(); !segment && key != segment_keys.end(); ++key) {
+    const Result<Lookup> lookup = co_await look_up_record(maps, *key, {.deadline = deadline});
+    if (!lookup.ok()) co_return lookup.status();
+    segment = find_anchored_segment(*key, lookup->record);
+  }
+  if (!segment) co_return std::nullopt;
+  Result<Lookup> head = co_await look_up_record(maps, segment->key, {.deadline = deadline});
+  if (!head.ok()) co_return head.status();
+  if (head->record.version != segment->rank.version) co_return std::nullopt;
+  co_return KeyedRecord{std::move(segment->key), std::move(head->record)};
+}
+
 Task<Result<bool>> ReferenceChecker::check_referenced(const KeyedRecord& entry, TimePoint deadline) {
   const ImportStage stage = get_import_stage(entry.key, entry.record);
   if (stage <= ImportStage::kIndependent) co_return false;
   if (stage == ImportStage::kPart) co_return co_await check_part(entry, deadline);
-  co_return co_await check_tail_stripe(maps_, entry, deadline);
+  const Result<std::optional<KeyedRecord>> head = co_await look_up_head(maps_, entry, deadline);
+  if (!head.ok()) co_return head.status();
+  co_return head->has_value();
 }
 
 // The upload's other attempts and parts are garbage.

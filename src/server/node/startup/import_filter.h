@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <string_view>
 #include <vector>
@@ -40,6 +41,10 @@ std::vector<Bytes> list_replaced_configurations(const KeyedRecord& entry, const 
 enum class ImportStage : std::uint8_t { kBucket, kIndependent, kPart, kAnchor, kOtherTailStripe };
 
 ImportStage get_import_stage(std::string_view key, const Record& record);
+
+// Yields the object or the part that `tail_stripe` belongs to, or no value if the cluster lacks that or all anchors.
+Task<Result<std::optional<KeyedRecord>>> look_up_head(MapClient& maps, const KeyedRecord& tail_stripe,
+                                                      TimePoint deadline);
 
 // Finds the objects that need a part or a tail stripe.
 class ReferenceChecker {
