@@ -38,10 +38,10 @@ Task<Result<Bytes>> find_configuration_key(Operation& operation, ConfigurationKi
 }
 
 // Call after the rules at `key` have changed.
-Task<Status> finish_earlier_expiry(Operation& operation, std::string_view key) {
+Task<Status> finish_earlier_expiry(Operation& operation, std::string_view key, const Record& replaced) {
   Result<ConfigurationId> id = parse_configuration_key(key);
   if (!id.ok()) co_return id.status();
-  ExpiryBatch batch(operation.store, operation.buckets, operation.collector, std::move(*id));
+  ExpiryBatch batch(operation.store, operation.buckets, operation.collector, std::move(*id), replaced);
   co_return convert_busy_to_unavailable(co_await batch.close_key());
 }
 
@@ -55,18 +55,20 @@ Task<Status> write_configuration(Operation& operation, ConfigurationType type, B
   const Result<Bytes> key = co_await retain_configuration_key(operation, type.kind);
   if (!key.ok()) co_return key.status();
   std::optional<Version> version;
+  Record replaced;
   if (value.empty()) {
     // Also before the finalization, of which another gateway may know already. Version 0.6.0 accepts any tombstone.
-    if (Status status = co_await store.delete_object(*key); !status.ok()) co_return status;
+    if (Status status = co_await store.delete_object(*key, std::nullopt, &replaced); !status.ok()) co_return status;
   } else {
     if (Status status = check_upgrade_finalized(store, type.name); !status.ok()) co_return status;
     const auto writer = co_await store.write_bytes(*key, {}, std::nullopt);
     if (!writer.ok()) co_return writer.status();
     if (Status status = co_await store.commit_object(**writer, std::move(value)); !status.ok()) co_return status;
     version = (*writer)->get_version();
+    replaced = (*writer)->get_previous_record();
   }
   if (type.kind == ConfigurationKind::kLifecycle) {
-    const Status status = co_await finish_earlier_expiry(operation, *key);
+    const Status status = co_await finish_earlier_expiry(operation, *key, replaced);
     if (version) operation.lifecycle.schedule_pass(store.get_tenant(), *key, *version);
     co_return status;
   }

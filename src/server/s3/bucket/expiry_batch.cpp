@@ -14,8 +14,9 @@ constexpr std::size_t kMaxKeyByteCount = 8 * kKiB;
 
 }  // namespace
 
-ExpiryBatch::ExpiryBatch(TenantStore& store, BucketCache& buckets, PartCollector& collector, ConfigurationId id)
-    : store_(store), buckets_(buckets), collector_(collector) {
+ExpiryBatch::ExpiryBatch(TenantStore& store, BucketCache& buckets, PartCollector& collector, ConfigurationId id,
+                         const Record& rules)
+    : store_(store), buckets_(buckets), collector_(collector), rules_version_(rules.get_rank().position.base) {
   id.kind = ConfigurationKind::kExpiryBatch;
   key_ = make_configuration_key(id);
 }
@@ -33,9 +34,10 @@ Task<Status> ExpiryBatch::claim_key() {
 Task<Status> ExpiryBatch::expire_entries(std::span<const KeyedRecord>& entries, AbortPrecondition check_rules) {
   std::vector<Entry> batch;
   std::size_t byte_count = 0;
+  const auto rules_version = store_.is_upgrade_finalized() ? std::nullopt : std::optional(rules_version_);
   for (const KeyedRecord& entry : entries) {
     if (batch.size() == kMaxConcurrentExpiryCount || byte_count > kMaxKeyByteCount) break;
-    batch.push_back({entry.key, entry.record.version});
+    batch.push_back({entry.key, entry.record.version, rules_version});
     byte_count += entry.key.size();
   }
   Status status = co_await store_entries(batch, std::exchange(version_, std::nullopt).value());
@@ -81,6 +83,7 @@ Task<Result<Version>> ExpiryBatch::finish_stored_entries() {
       if (!status.ok()) co_return status;
       continue;
     }
+    if (entry.rules_version.value_or(rules_version_) != rules_version_) continue;
     Result<Record> record = co_await store_.read_record(entry.key);
     if (!record.ok()) co_return record.status();
     if (record->version == entry.version) remaining.push_back({entry.key, std::move(*record)});

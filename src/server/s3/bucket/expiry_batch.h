@@ -12,8 +12,10 @@ namespace tierq::s3 {
 // rules after their replacement, however long the pass pauses. docs/developers/s3-format.md has the steps.
 class ExpiryBatch {
  public:
-  // `id` is that of the bucket's rules. The references outlive the batch.
-  ExpiryBatch(TenantStore& store, BucketCache& buckets, PartCollector& collector, ConfigurationId id);
+  // `id` is that of the bucket's rules, and `rules` the record that the caller applies or has just replaced. The
+  // references, except for `rules`, outlive the batch.
+  ExpiryBatch(TenantStore& store, BucketCache& buckets, PartCollector& collector, ConfigurationId id,
+              const Record& rules);
 
   // Finishes the stored deletes of any other pass. Call it before each check of the rules for `expire_entries`.
   Task<Status> claim_key();
@@ -29,6 +31,10 @@ class ExpiryBatch {
   struct Entry {
     Bytes key;
     Version version;
+
+    // Set before the finalization, when a gateway of 0.7.0 may replace the rules without finishing the batch. The entry
+    // is then void for a caller with any other rules.
+    std::optional<Version> rules_version;
   };
 
   Task<Status> store_entries(const std::vector<Entry>& entries, Version expected_version);
@@ -42,6 +48,7 @@ class ExpiryBatch {
   BucketCache& buckets_;
   PartCollector& collector_;
   Bytes key_;
+  Version rules_version_;           // Of the tenant's write, which the cursors of passes do not change.
   std::optional<Version> version_;  // Of the key, while all its deletes are known to be finished.
 };
 

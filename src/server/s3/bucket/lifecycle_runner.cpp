@@ -29,12 +29,13 @@ constexpr int kMaxClockRate = 2;
 // Stops with kAlreadyExists once the rules' key has another version, or their bucket is deleted.
 class LifecycleRunner::Pass {
  public:
-  Pass(LifecycleRunner& runner, TenantId tenant, ConfigurationId id, Lifecycle lifecycle, Version version)
+  Pass(LifecycleRunner& runner, TenantId tenant, ConfigurationId id, Lifecycle lifecycle, const Record& record)
       : runner_(runner),
         store_(runner.runtime_, runner.objects_, tenant),
         id_(std::move(id)),
         lifecycle_(std::move(lifecycle)),
-        version_(version) {
+        version_(record.version),
+        batch_(store_, runner_.buckets_, runner_.collector_, id_, record) {
     store_.set_must_wait();
   }
 
@@ -144,7 +145,7 @@ class LifecycleRunner::Pass {
   Lifecycle lifecycle_;
   Version version_;
   bool is_claimed_ = false;
-  ExpiryBatch batch_{store_, runner_.buckets_, runner_.collector_, id_};
+  ExpiryBatch batch_;
 };
 
 LifecycleRunner::LifecycleRunner(Runtime& runtime, ObjectService& objects, BucketCache& buckets,
@@ -283,7 +284,7 @@ Task<Status> LifecycleRunner::visit_rules(TenantStore& store, Bytes key, Observa
     co_return has_bucket.ok() ? absl::NotFoundError("the bucket was deleted") : has_bucket.status();
   if (!lifecycle->cursor) lifecycle->rule_time += kMaxClockRate * (now - observation.rule_time_first_seen);
   lifecycle->rule_time = std::min(lifecycle->rule_time, store.get_timestamp() - store.estimate_clock_error().max_lead);
-  observation.pass = std::make_shared<Pass>(*this, store.get_tenant(), *id, std::move(*lifecycle), record->version);
+  observation.pass = std::make_shared<Pass>(*this, store.get_tenant(), *id, std::move(*lifecycle), *record);
   co_return absl::OkStatus();
 }
 

@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "net/http/text.h"
 #include "server/s3/browser/form_call.h"
 #include "server/s3/race_fixture.h"
@@ -280,6 +282,37 @@ TEST(LifecycleRaceTest, NothingExpiresAfterTheResponseToAChangeOfTheRules) {
       ASSERT_EQ(count_entries(), entry_count) << step_index;
     }
   }
+}
+
+// A pass before the finalization is stalled in its first deletes.
+class UnfinalizedLifecycleTest : public LifecycleTest {
+ protected:
+  void SetUp() override {
+    put_objects(2);
+    put_rule("", kPastDate);
+    store.is_finalized = false;
+    store.get_delay = [](Step step, const Bytes&) { return step == Step::kDelete ? 5000ms : 1ms; };
+    simulator.run_for(1s);
+    store.get_delay = [](Step, const Bytes&) { return 1ms; };
+  }
+};
+
+TEST_F(UnfinalizedLifecycleTest, NothingFollowsRulesThatAGatewayOfRelease7HasDeleted) {
+  restart_gateway(0);
+  const auto rules = std::ranges::find_if(
+      store.tenants[1], [](const auto& entry) { return entry.first.starts_with('c') && entry.first.ends_with("/l"); });
+  ASSERT_TRUE(simulator.run_task(TenantStore(runtime, store, 1).delete_object(rules->first)).ok());
+  store.is_finalized = true;
+  put_rule("<Prefix>unrelated</Prefix>", kPastDate);
+  simulator.run_for(1min);
+  EXPECT_EQ(count_keys("o"), 2);
+}
+
+TEST_F(UnfinalizedLifecycleTest, NothingExpiresAfterTheResponseToADeletionOfTheRules) {
+  ASSERT_EQ(run_call({"DELETE", "/bucket?lifecycle="}, 1).status, 204);
+  const std::size_t object_count = count_keys("o");
+  simulator.run_for(1min);
+  EXPECT_EQ(count_keys("o"), object_count);
 }
 
 TEST_F(LifecycleTest, ExpiresObjectsWithTheLongestKeys) {
