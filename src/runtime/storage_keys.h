@@ -74,6 +74,11 @@ T consume_key_part(std::string_view& key) {
   return boost::endian::big_to_native(big_endian);
 }
 
+// The tenant that `make_tenant_key` was given, or 0 if `key` is too short.
+inline TenantId get_key_tenant(std::string_view key) {
+  return key.size() < sizeof(TenantId) ? TenantId() : consume_key_part<TenantId>(key);
+}
+
 // The first key after all keys that start with `prefix`, which must contain a byte below 0xff.
 inline Bytes get_prefix_end(Bytes prefix) {
   while (prefix.back() == '\xff') prefix.pop_back();

@@ -171,6 +171,11 @@ void MapClient::record_node_time(NodeId node, std::optional<Duration> node_time)
   if (result == ClockComparison::kStalled) stall_time_ = now;
 }
 
+TimePoint MapClient::get_lease_revocation_time(TenantId tenant) const {
+  const auto entry = lease_revocation_times_.find(tenant);
+  return entry == lease_revocation_times_.end() ? TimePoint::min() : entry->second;
+}
+
 ControllerLink& MapClient::get_controller_link() const { return updater_->get_link(); }
 
 FeedSource& MapClient::get_feed() { return updater_->get_feed(); }

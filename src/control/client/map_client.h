@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <functional>
 #include <memory>
 #include <vector>
@@ -66,6 +68,10 @@ class MapClient {
   // whose replies since `start` include one from a node that had replied before.
   [[nodiscard]] bool has_stalled_since(TimePoint start) const { return stall_time_ > start; }
 
+  // See `CommitRecord::Reply::revokes_leases`.
+  void record_lease_revocation(TenantId tenant) { lease_revocation_times_[tenant] = client_.get_runtime().now(); }
+  [[nodiscard]] TimePoint get_lease_revocation_time(TenantId tenant) const;
+
   // The process's membership lease; see control/placement/salvage.h. It is required before the upgrade is finalized
   // too, because a process that is cut off does not learn of the finalization.
   void extend_lease(TimePoint expiry) { lease_expiry_ = std::max(lease_expiry_, expiry); }
@@ -120,7 +126,8 @@ class MapClient {
   RetryBudget retry_budget_;
   NodeDelayTable node_delays_{client_.get_runtime()};
   ClockMonitor clock_monitor_;
-  NodeWallClock node_wall_clock_;
+  NodeWallClock node_wall_clock_{client_.get_runtime().get_wall_time().time_since_epoch(), client_.get_runtime().now()};
+  absl::flat_hash_map<TenantId, TimePoint> lease_revocation_times_;
   TimePoint stall_time_ = TimePoint::min();
   TimePoint lease_expiry_ = TimePoint::min();
   TimePoint predecessor_lease_expiry_ = TimePoint::min();

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <functional>
 #include <iterator>
+#include <utility>
 
 namespace tierq {
 namespace {
@@ -15,6 +16,9 @@ constexpr Duration kTolerance = 5s;
 
 // No signature is valid at a gateway with a larger error. It bounds the delay of an expiry by a wrong clock.
 constexpr Duration kMaxError = (7 * 24h) + 15min;
+
+// How long the time before a backward jump stays plausible. It bounds the effect of a jump that was a correction.
+constexpr Duration kJumpRetention = 7 * 24h;
 
 // More than the members that a group has in one rack.
 constexpr std::size_t kMinVoteCount = 4;
@@ -72,21 +76,38 @@ Duration NodeWallClock::correct_time(const ClusterMap& map, Duration own_time, T
   return own_time;
 }
 
-ClockError NodeWallClock::estimate_error(const ClusterMap& map, Duration time, TimePoint now) const {
+ClockError NodeWallClock::estimate_error(const ClusterMap& map, Duration own_time, TimePoint now) {
+  if (!map.is_upgrade_finalized()) return {};
+  const Duration own_offset = own_time - now.time_since_epoch();
+  const Duration offset = correct_time(map, own_time, now) - now.time_since_epoch();
   ClockError error;
   std::size_t disagreeing_count = 0;
-  std::string_view agreeing_rack;
-  for (const Sample& sample : samples_) {
-    const Duration difference = now.time_since_epoch() + sample.offset - time;
-    if (std::chrono::abs(difference) > kTolerance) {
-      ++disagreeing_count;
-      error = {std::clamp(difference, error.max_lag, kMaxError), std::clamp(-difference, error.max_lead, kMaxError)};
-    } else if (sample.node < map.nodes.size() && !map.nodes[sample.node].rack.empty()) {
-      if (!agreeing_rack.empty() && agreeing_rack != map.nodes[sample.node].rack) return {};
-      agreeing_rack = map.nodes[sample.node].rack;
-    }
+  const auto add_clock = [&](Duration clock_offset) {
+    const Duration difference = clock_offset - offset;
+    if (std::chrono::abs(difference) <= kTolerance) return;
+    ++disagreeing_count;
+    error = {std::clamp(difference, error.max_lag, kMaxError), std::clamp(-difference, error.max_lead, kMaxError)};
+  };
+  add_clock(own_offset);
+  for (const Sample& sample : samples_) add_clock(sample.offset);
+  if (disagreeing_count < 2) error = {};
+  error.max_lag = std::clamp(measure_backward_jump(offset, own_offset, now), error.max_lag, kMaxError);
+  return error;
+}
+
+Duration NodeWallClock::measure_backward_jump(Duration offset, Duration own_offset, TimePoint now) {
+  if (samples_.size() < kMinVoteCount) return 0s;
+  // An own clock that has not jumped is no evidence against the nodes'.
+  const std::optional<Duration> start_offset = std::exchange(start_offset_, std::nullopt);
+  if (start_offset && *start_offset - own_offset > kTolerance) max_offset_ = *start_offset;
+  if (jump_time_ && now - *jump_time_ > kJumpRetention) max_offset_ = offset;
+  max_offset_ = std::max(max_offset_, offset);
+  if (max_offset_ - offset <= kTolerance) {
+    jump_time_.reset();
+    return 0s;
   }
-  return disagreeing_count > 1 && map.is_upgrade_finalized() ? error : ClockError();
+  jump_time_ = jump_time_.value_or(now);
+  return max_offset_ - offset;
 }
 
 }  // namespace tierq

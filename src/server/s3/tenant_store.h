@@ -60,7 +60,12 @@ class TenantStore {
     return objects_.correct_wall_time(runtime_.get_wall_time().time_since_epoch());
   }
 
-  [[nodiscard]] ClockError estimate_clock_error() const { return objects_.estimate_clock_error(get_timestamp()); }
+  [[nodiscard]] ClockError estimate_clock_error() const {
+    return objects_.estimate_clock_error(runtime_.get_wall_time().time_since_epoch());
+  }
+
+  // A lease on one of the tenant's buckets is void unless its lookup began after this.
+  [[nodiscard]] TimePoint get_lease_revocation_time() const { return objects_.get_lease_revocation_time(tenant_); }
 
   UniqueId generate_id();
 

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "runtime/storage_keys.h"
 #include "storage/protocol/moving_slot.h"
 #include "storage/protocol/node_health.h"
 
@@ -14,7 +15,7 @@ Status make_record_space_status() {
 }
 
 CommitRound::CommitRound(MapClient& maps, const CommitRecord& request, Votes votes)
-    : maps_(maps), votes_(votes), calls_(maps.get_client()) {
+    : maps_(maps), tenant_(get_key_tenant(request.key)), votes_(votes), calls_(maps.get_client()) {
   const KeyLocation location(request.key, maps.get_map().groups.size());
   for (std::uint32_t index = 0; index < kGroupSize; ++index) {
     nodes_[index] = location.get_member(maps.get_map(), index).node;
@@ -89,6 +90,7 @@ void CommitRound::count_outcome(const rpc::CallSet<CommitRecord>::Outcome& outco
   }
   if (outcome.result.ok()) {
     maps_.record_node_time(nodes_[outcome.tag], outcome.result->node_time);
+    if (outcome.result->revokes_leases) maps_.record_lease_revocation(tenant_);
     votes_.set(outcome.tag);
     return;
   }

@@ -46,6 +46,7 @@ class CommitRound {
   [[nodiscard]] bool can_reach_quorum(std::size_t quorum) const;
 
   MapClient& maps_;
+  TenantId tenant_;
   std::array<NodeId, kGroupSize> nodes_{};
   Votes votes_;
   Version later_version_;

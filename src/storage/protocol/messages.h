@@ -119,6 +119,9 @@ struct CommitRecord {
     bool is_evicted_ballot = false;
 
     std::optional<Duration> node_time;  // Of a vote, once the record is durable.
+
+    // A DeleteBucket may have listed the key's range here before this vote, while a lease on that bucket seems valid.
+    bool revokes_leases = false;
   };
 
   Bytes key;

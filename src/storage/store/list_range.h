@@ -13,6 +13,9 @@ struct ListRange {
   Bytes delimiter;
   std::uint32_t delimiter_offset = 0;  // The search for `delimiter` starts here, and ends at the first NUL.
 
+  // For this long on its own clock, each listing node's votes for keys of the range revoke the writer's bucket leases.
+  Duration revocation_duration{};
+
   // Yields `key` up to and including its first delimiter, or an empty view if it has none.
   [[nodiscard]] std::string_view find_common_prefix(std::string_view key) const {
     if (delimiter.empty()) return {};

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "server/s3/cluster_service_fixture.h"
 
 namespace tierq::s3 {
@@ -62,7 +60,7 @@ TEST_F(FrozenGatewayTest, NeverAcknowledgesBothTheDeletionAndAPutThatTheFreezeIn
 }
 
 // The nodes run only while DeleteBucket needs them, and are frozen while it waits for the leases.
-class KnownIssueFrozenCluster : public FrozenGatewayTest {
+class FrozenClusterTest : public FrozenGatewayTest {
  protected:
   Task<> freeze_nodes(Duration delay) {
     SimProcess& process = cluster_->get_gateway_process(1);
@@ -73,18 +71,16 @@ class KnownIssueFrozenCluster : public FrozenGatewayTest {
   }
 };
 
-TEST_F(KnownIssueFrozenCluster, RefusesAPutToTheDeletedBucket) {
+TEST_F(FrozenClusterTest, RefusesAPutToTheDeletedBucket) {
   for (NodeId node = 0; node < cluster_->get_node_count(); ++node)
     cluster_->get_node_disk(node).set_config({.minimum_sync_latency = 10us, .maximum_sync_latency = 10us});
-  std::string outcome;
-  for (Duration delay{}; delay < 10ms && outcome != "200"; delay += 200us) {
+  for (Duration delay{}; delay < 10ms; delay += 200us) {
     ASSERT_EQ(run_call({"PUT", "/bucket"}).get_outcome(), "200");
     acquire_bucket_lease();
     cluster_->get_gateway_process(1).spawn(freeze_nodes(delay));
     ASSERT_EQ(delete_bucket_during_freeze(), "204");
-    outcome = run_call({"PUT", "/bucket/key", "value"}).get_outcome();
+    ASSERT_EQ(run_call({"PUT", "/bucket/key", "value"}).get_outcome(), "NoSuchBucket") << to_seconds(delay);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, "200"), "outcome");
 }
 
 }  // namespace

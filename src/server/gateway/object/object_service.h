@@ -226,8 +226,11 @@ class ObjectService {
   // lookup.
   [[nodiscard]] virtual Duration correct_wall_time(Duration own_time) const { return own_time; }
 
-  // Of `time`, which `correct_wall_time` has just returned.
-  [[nodiscard]] virtual ClockError estimate_clock_error(Duration /*time*/) const { return {}; }
+  // Of the result of `correct_wall_time` for `own_time`.
+  [[nodiscard]] virtual ClockError estimate_clock_error(Duration /*own_time*/) const { return {}; }
+
+  // When a vote for a key of `tenant` last had `CommitRecord::Reply::revokes_leases`.
+  [[nodiscard]] virtual TimePoint get_lease_revocation_time(TenantId /*tenant*/) const { return TimePoint::min(); }
 
   // `Group::abandonment_epoch` of the group of `key`.
   [[nodiscard]] virtual Epoch get_abandonment_epoch(TenantId /*tenant*/, std::string_view /*key*/) const { return 0; }

@@ -44,8 +44,12 @@ class ObjectStore final : public ObjectService {
   [[nodiscard]] Duration correct_wall_time(Duration own_time) const override {
     return maps_.get_node_wall_clock().correct_time(maps_.get_map(), own_time, maps_.get_client().get_runtime().now());
   }
-  [[nodiscard]] ClockError estimate_clock_error(Duration time) const override {
-    return maps_.get_node_wall_clock().estimate_error(maps_.get_map(), time, maps_.get_client().get_runtime().now());
+  [[nodiscard]] ClockError estimate_clock_error(Duration own_time) const override {
+    return maps_.get_node_wall_clock().estimate_error(maps_.get_map(), own_time,
+                                                      maps_.get_client().get_runtime().now());
+  }
+  [[nodiscard]] TimePoint get_lease_revocation_time(TenantId tenant) const override {
+    return maps_.get_lease_revocation_time(tenant);
   }
   [[nodiscard]] Epoch get_abandonment_epoch(TenantId tenant, std::string_view key) const override;
   [[nodiscard]] bool is_usage_uncertain(TenantId tenant) const override { return quotas_.is_usage_uncertain(tenant); }

@@ -14,10 +14,7 @@ namespace {
 // Beyond this, only a tenant without a queued listing may add one, up to twice the count.
 constexpr std::size_t kMaxListingCount = 4096;
 
-TenantId get_tenant(const ListRecords& request) {
-  std::string_view key = request.range.begin;
-  return key.size() < sizeof(TenantId) ? kAnonymousTenant : consume_key_part<TenantId>(key);
-}
+TenantId get_tenant(const ListRecords& request) { return get_key_tenant(request.range.begin); }
 
 Status make_refusal() { return make_busy_status("too many listings wait at a node", ListingQueue::kMaxWait); }
 

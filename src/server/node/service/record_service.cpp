@@ -59,8 +59,10 @@ RecordService::RecordService(NodeState node, ShardService& shards, Collector& co
       commit_record(std::move(request), responder);
     });
   });
-  server.register_handler<ListRecords>(
-      [this](ListRecords request, auto responder) { listings_.add_listing(std::move(request), responder); });
+  server.register_handler<ListRecords>([this](ListRecords request, auto responder) {
+    revocations_.record_listing(request.range, node_.runtime.now());
+    listings_.add_listing(std::move(request), responder);
+  });
 }
 
 void RecordService::serve_lookup(ReadRecord&& request, rpc::Responder<ReadRecord> responder, Duration queue_wait) {
@@ -316,7 +318,9 @@ void RecordService::commit_record(CommitRecord request, rpc::Responder<CommitRec
     // durable.
     const Status vote =
         status.ok() ? find_key_voter(request.key, request.group_epoch, request.is_last_vote).status() : status;
-    vote.ok() ? responder.send_reply({.node_time = node_.runtime.now().time_since_epoch()})
+    const TimePoint now = node_.runtime.now();
+    vote.ok() ? responder.send_reply(
+                    {.node_time = now.time_since_epoch(), .revokes_leases = revocations_.covers_key(request.key, now)})
               : responder.send_error(vote);
   });
 }

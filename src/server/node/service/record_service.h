@@ -3,6 +3,7 @@
 #include "control/client/tenant_table.h"
 #include "net/rpc/server.h"
 #include "server/node/node_state.h"
+#include "server/node/service/lease_revocations.h"
 #include "server/node/service/listing_queue.h"
 #include "server/node/service/lookup_queue.h"
 #include "server/node/service/shard_service.h"
@@ -43,6 +44,7 @@ class RecordService {
   const TenantTable& tenants_;
   LookupQueue spare_lookups_{node_.runtime};
   ListingQueue listings_{node_};
+  LeaseRevocations revocations_;
 };
 
 }  // namespace tierq

@@ -16,8 +16,10 @@ Task<Result<Record>> read_bucket_record(TenantStore& store, Bytes key, BucketLoo
 }
 
 // Whether the lease that ends at `expiry` covers `time`.
-bool is_covered(const Runtime& runtime, TimePoint time, TimePoint expiry) {
-  return time < expiry && !runtime.may_have_stalled_since(expiry - kBucketLeaseDuration);
+bool is_covered(const TenantStore& store, TimePoint time, TimePoint expiry) {
+  if (time >= expiry) return false;
+  const TimePoint lookup_time = expiry - kBucketLeaseDuration;
+  return !store.get_runtime().may_have_stalled_since(lookup_time) && store.get_lease_revocation_time() <= lookup_time;
 }
 
 }  // namespace
@@ -40,8 +42,7 @@ Task<Status> remove_cancelled_deletion(TenantStore& store, std::string bucket) {
 }
 
 Task<Status> wait_for_lease_expiry(const TenantStore& store, std::string_view subject) {
-  // The excess allows for clocks that run at different rates.
-  const TimePoint expiry = store.get_runtime().now() + (kBucketLeaseDuration * 11 / 10);
+  const TimePoint expiry = store.get_runtime().now() + kMaxBucketLeaseDuration;
   if (expiry > store.make_deadline()) {
     co_return absl::DeadlineExceededError(
         fmt::format("gateways may use the earlier {} until after the request's deadline", subject));
@@ -86,13 +87,13 @@ Task<std::optional<BucketIdentity>> BucketCache::wait_for_lease(const TenantStor
   const TimePoint start = runtime.now();
   const Lease* lease = &find_or_add_lease(key);
   if (auto lookup = lease->latest_lookup.lock();
-      !is_covered(runtime, start, lease->expiry) && lookup && is_covered(runtime, start, lookup->expiry)) {
+      !is_covered(store, start, lease->expiry) && lookup && is_covered(store, start, lookup->expiry)) {
     const auto signal = std::make_shared<Signal>(runtime);
     std::exchange(lookup, nullptr)->waiters.push_back(signal);
     co_await signal->wait_until(store.make_deadline());
     lease = &find_or_add_lease(key);
   }
-  co_return is_covered(runtime, start, lease->expiry) ? std::optional(lease->identity) : std::nullopt;
+  co_return is_covered(store, start, lease->expiry) ? std::optional(lease->identity) : std::nullopt;
 }
 
 Task<Result<BucketIdentity>> BucketCache::find_bucket(TenantStore& store, std::string bucket, BucketLookup mode) {

@@ -14,6 +14,9 @@ namespace tierq::s3 {
 // How long a gateway relies on having seen a bucket. DeleteBucket waits this long before its final check for objects.
 inline constexpr Duration kBucketLeaseDuration = 250ms;
 
+// The same on another process's clock, which may run at a different rate.
+inline constexpr Duration kMaxBucketLeaseDuration = kBucketLeaseDuration * 11 / 10;
+
 // The content of a bucket's key while a DeleteBucket is in progress. Otherwise it is empty.
 inline constexpr std::string_view kBucketDeletionMark = "d";
 

@@ -43,10 +43,11 @@ Task<Result<BucketMetadata>> read_bucket(Operation& operation) {
   co_return decode_stored<BucketMetadata>(record->metadata);
 }
 
-Task<Status> check_bucket_empty(Operation& operation) {
+Task<Status> check_bucket_empty(Operation& operation, Duration revocation_duration = {}) {
   const Bytes prefix = make_object_key(operation.get_name());
   for (std::optional<Bytes> begin = prefix; begin;) {
-    Result<ListPage> page = co_await operation.store.list_objects({*begin, get_prefix_end(prefix)}, kMaxListSize);
+    const ListRange range{.begin = *begin, .end = get_prefix_end(prefix), .revocation_duration = revocation_duration};
+    Result<ListPage> page = co_await operation.store.list_objects(range, kMaxListSize);
     if (!page.ok()) co_return page.status();
     if (!page->objects.empty()) co_return make_error(kBucketNotEmpty, "the bucket contains objects");
     begin = std::move(page->next_key);
@@ -165,7 +166,8 @@ Task<Status> try_delete_bucket(Operation& operation, std::optional<Duration>& cr
   if (!mark.ok()) co_return mark.status();
   if (Status status = co_await wait_for_lease_expiry(operation.store, "state of the bucket"); !status.ok())
     co_return status;
-  if (Status status = co_await check_bucket_empty(operation); !status.ok()) co_return status;
+  // The clocks of a gateway and of the nodes may have stood still during that wait.
+  if (Status status = co_await check_bucket_empty(operation, kMaxBucketLeaseDuration); !status.ok()) co_return status;
   if (Status status = co_await record_deletion(operation, *bucket, *mark); !status.ok()) co_return status;
   const Status status = co_await operation.store.delete_object(key, *mark);
   if (absl::IsAlreadyExists(status))

@@ -29,6 +29,26 @@ class WallClockTest : public ClusterServiceTest {
   void set_node_skew(NodeId node_count, Duration skew) {
     for (NodeId node = 0; node < node_count; ++node) cluster_->get_node_process(node).set_wall_clock_skew(skew);
   }
+
+  // The new process has seen no jump of a clock.
+  void restart_gateway() {
+    service_.reset();
+    ASSERT_TRUE(cluster_->restart_process(cluster_->get_gateway_process(0)).ok());
+    cluster_->get_simulator().run_for(5s);
+    service_.emplace(cluster_->get_gateway_process(0), cluster_->get_gateway(0).get_objects(),
+                     [this](std::string_view /*access_key*/) { return &tenant_; });
+  }
+
+  void sample_node_clocks() {
+    for (int index = 0; index < 10; ++index) run_call({"HEAD", fmt::format("/bucket/{}", index)});
+  }
+
+  // Sets the clocks of the gateway and of all nodes.
+  void set_common_skew(Duration skew) {
+    set_node_skew(static_cast<NodeId>(node_count_), skew);
+    set_gateway_skew(skew);
+    sample_node_clocks();
+  }
 };
 
 TEST_F(WallClockTest, AGatewayWhoseClockIsDaysBehindDatesObjectsByTheNodesClocks) {
@@ -128,17 +148,51 @@ TEST_F(WallClockTest, AGatewayThatSharesTheWrongClockOfMostUnlabeledNodesExpires
   EXPECT_EQ(count_objects_after_pass(), 2);
 }
 
-// The processes then have the same state as if the object had been written three days ago.
+TEST_F(WallClockTest, AnObjectSurvivesABackwardJumpOfAllClocksAndThenExpiresOnTime) {
+  set_common_skew(-3 * 24h);
+  write_objects();
+  set_common_skew(0s);
+  EXPECT_EQ(count_objects_after_pass(), 2);
+  set_common_skew(49h);
+  EXPECT_EQ(count_objects_after_pass(), 0);
+}
+
+TEST_F(WallClockTest, AnObjectSurvivesABackwardJumpOfOnlyTheNodesClocks) {
+  write_objects();
+  set_node_skew(kGroupSize, -3 * 24h);
+  sample_node_clocks();
+  write_objects();
+  set_common_skew(0s);
+  EXPECT_EQ(count_objects_after_pass(), 2);
+}
+
+TEST_F(WallClockTest, AGatewayThatStartsAloneAheadDelaysNoExpiry) {
+  set_gateway_skew(3 * 24h);
+  restart_gateway();
+  write_objects();
+  set_common_skew(49h);
+  EXPECT_EQ(count_objects_after_pass(), 0);
+}
+
+TEST_F(RackClockTest, AnObjectSurvivesTwoRacksThatWereBehindWhenItsGatewayStarted) {
+  set_common_skew(-3 * 24h);
+  set_rack_skew(0s);
+  restart_gateway();
+  sample_node_clocks();
+  write_objects();
+  set_common_skew(0s);
+  EXPECT_EQ(count_objects_after_pass(), 2);
+}
+
+// The gateway then has the same state as if the object had been written three days ago.
 using KnownIssueCommonClockError = WallClockTest;
 
-TEST_F(KnownIssueCommonClockError, AnObjectSurvivesTheCorrectionOfAllClocks) {
-  set_node_skew(kGroupSize, -3 * 24h);
-  set_gateway_skew(-3 * 24h);
-  for (int index = 0; index < 10; ++index) run_call({"HEAD", fmt::format("/bucket/{}", index)});
+TEST_F(KnownIssueCommonClockError, AnObjectSurvivesClocksThatWereAllBehindWhenItsGatewayStarted) {
+  set_common_skew(-3 * 24h);
+  restart_gateway();
+  sample_node_clocks();
   write_objects();
-  set_node_skew(kGroupSize, 0s);
-  set_gateway_skew(0s);
-  for (int index = 0; index < 10; ++index) run_call({"HEAD", fmt::format("/bucket/{}", index)});
+  set_common_skew(0s);
   const std::size_t object_count = count_objects_after_pass();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(object_count, 2), "object_count");
 }
