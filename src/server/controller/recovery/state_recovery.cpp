@@ -533,6 +533,18 @@ class Recovery {
     }
   }
 
+  // Snapshots may be from before a finalization that a later state of their history has.
+  void keep_finalization() {
+    std::vector<const StateSnapshot*> later_states = descendants_;
+    std::ranges::copy_if(snapshots_, std::back_inserter(later_states), [&](const StateSnapshot* snapshot) {
+      return input_.scope.are_volumes_restored.value_or(false) ||
+             get_history(*snapshot, FeedKind::kMap).contains(map_history_.get_cursor());
+    });
+    for (const StateSnapshot* snapshot : later_states)
+      map_.format_version =
+          std::max(map_.format_version, decode_map(snapshot->map).value_or(ClusterMap()).format_version);
+  }
+
   // The map then names, for each restored volume, a process that has the volume's tag and that never ran. So the volume
   // is no older copy, and no write count applies to it.
   void accept_restored_volumes() {
@@ -550,6 +562,8 @@ class Recovery {
       if (node < map_.nodes.size() && !map_.nodes[node].address.empty())
         map_.nodes[node].process_id = input_.process_ids.at(node) & kProcessTagMask;
     }
+    if (std::ranges::any_of(map_.groups, [&](const Group& group) { return volumes.may_have_earlier_records(group); }))
+      keep_finalization();
     for (Group& group : map_.groups) {
       if (!map_.is_upgrade_finalized() || !volumes.may_have_earlier_records(group)) continue;
       // As after an abandonment, this disables a lifecycle rule or an ACL that may have been revoked.

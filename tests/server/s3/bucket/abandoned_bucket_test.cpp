@@ -208,6 +208,25 @@ TEST_F(RecoveryWithoutBackupTest, KeepsTheConfigurationsOfRunningNodes) {
   EXPECT_EQ(list_anonymously(), "200");
 }
 
+class UnfinalizedSnapshotTest : public RecoveryWithoutBackupTest {
+ protected:
+  UnfinalizedSnapshotTest() { config_.controller.initial_format_version = kAddedFieldsFormatVersion; }
+};
+
+TEST_F(UnfinalizedSnapshotTest, ARecoveryKeepsTheFinalizationOfItsBackupAndDisablesTheConfigurations) {
+  save_snapshots_and_revoke();
+  Simulator& simulator = cluster_->get_simulator();
+  ASSERT_TRUE(simulator.run_task(cluster_->get_admin().finalize_upgrade()).ok());
+  run_for(1s);
+  const Bytes backup = simulator.run_task(cluster_->get_admin().fetch_backup()).value();
+  stop_nodes(CrashKind::kKill);
+  erase_etcd();
+  start_nodes(RestartDisk::kStale);
+  ASSERT_TRUE(campaign::OperatorMistakes(*cluster_).recover_state(backup).ok());
+  run_for(20s);
+  expect_disabled_configurations();
+}
+
 // CreateBucket succeeds without a write if the bucket exists, so nothing shows that the tenant wants it again.
 TEST_F(AbandonedBucketTest, AnImportDeletesNoBucketThatWasCreatedAgainAfterARollback) {
   run_for(1s);
