@@ -49,14 +49,21 @@ bool may_apply_late(const ClusterMap& map, const KeyedRecord& entry) {
           ((!record.position || is_plain_s3_object(entry)) && !record.whole_layout && !is_tail_stripe_key(entry.key)));
 }
 
+// Whether `tierq node import --latest` would add the unconfirmed `entry` if the group had no record of its key.
+bool is_importable_if_absent(const ClusterMap& map, const KeyedRecord& entry) {
+  const Record& record = entry.record;
+  return record.exists && !record.is_confirmed &&
+         record.version.epoch >= (is_tail_stripe_key(entry.key) ? map.tombstone_epoch : map.min_write_epoch);
+}
+
 // Seven members had a confirmed record, so the group still has it unless seven have restarted or joined since. The node
 // has voted in `group` in `voted_epoch` or later.
 bool may_be_lost(const NodeState& node, GroupId group, const KeyedRecord& entry, Epoch voted_epoch) {
   const ClusterMap& map = node.maps.get_map();
   const Epoch epoch = entry.record.version.epoch;
-  if (!(entry.record.is_confirmed || may_apply_late(map, entry)) || !is_importable(entry) ||
-      count_changed_members(map, group, epoch) < kCommitQuorum)
-    return false;
+  if (!is_importable(entry) || count_changed_members(map, group, epoch) < kCommitQuorum) return false;
+  if (is_importable_if_absent(map, entry)) return true;
+  if (!entry.record.is_confirmed && !may_apply_late(map, entry)) return false;
   if (epoch >= map.tombstone_epoch && !requires_import(node.maps, group, epoch)) return true;
   if (!entry.record.is_confirmed) return false;
   // The other records are most of a volume. Merges have spread them for as long as the node has voted.
@@ -108,8 +115,9 @@ Task<Status> hand_over_record(NodeState node, const KeyedRecord& entry, absl::fl
     co_return absl::OkStatus();
   const bool is_missing = is_missing_record(node.maps.get_map(), entry.key, entry.record, *lookup);
   // The lookup may have brought a newer map.
-  if (requires_import(node.maps, node.memberships.locate_key(entry.key).get_group(), entry.record.version.epoch)) {
-    if (is_missing) kept_keys.insert(entry.key);
+  if (requires_import(node.maps, node.memberships.locate_key(entry.key).get_group(), entry.record.version.epoch) ||
+      !(entry.record.is_confirmed || may_apply_late(node.maps.get_map(), entry))) {
+    if (is_missing && (entry.record.is_confirmed || lookup->record.version == Version{})) kept_keys.insert(entry.key);
     co_return absl::OkStatus();
   }
   if (!is_missing && !lacks_all_shards(*lookup, entry.record)) co_return absl::OkStatus();

@@ -6,6 +6,7 @@
 #include "server/s3/schema.h"
 #include "storage/campaign/operator_mistakes.h"
 #include "storage/protocol/acknowledged_writes.h"
+#include "storage/store/tail_stripe.h"
 
 namespace tierq {
 namespace {
@@ -28,7 +29,7 @@ class UnnoticedRollbackTest : public VolumeFixture {
   // The members of the key's group with these shard indexes are the ones that keep their current volumes.
   void start_and_save_snapshots(const std::set<std::size_t>& current_indexes = {0, 1}) {
     start_cluster();
-    write_value("old");
+    if (!is_new_key_) write_value("old");
     run_for(1s);
     const ClusterMap map = fetch_map();
     const KeyLocation location(get_stored_key(), map.groups.size());
@@ -97,7 +98,7 @@ class UnnoticedRollbackTest : public VolumeFixture {
     const ClusterMap map = fetch_map();
     const Group& group = map.groups[KeyLocation(get_stored_key(), map.groups.size()).get_group()];
     for (const NodeId node : current_nodes_) ASSERT_FALSE(group.find_slot(node));
-    ASSERT_EQ(read_value(), "old");
+    ASSERT_EQ(read_value(), is_new_key_ ? kDeleted : "old");
   }
 
   void delete_other_keys() {
@@ -127,6 +128,7 @@ class UnnoticedRollbackTest : public VolumeFixture {
   static Task<> store_outcome(Task<Status> task, std::optional<Status>& outcome) { outcome = co_await task; }
 
   std::string_view key_ = "changed";
+  bool is_new_key_ = false;  // No snapshot has the key.
   std::vector<NodeId> snapshot_nodes_;
   std::vector<NodeId> current_nodes_;
 };
@@ -401,6 +403,21 @@ class FormerHolderTest : public UnnoticedRollbackTest {
  protected:
   FormerHolderTest() { config_.node_count = kGroupSize + 2; }
 
+  // The nodes outside the key's group would keep its tail stripes, and commit their copies of its proposal.
+  void save_other_snapshots() {
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+      if (std::ranges::count(snapshot_nodes_, node) + std::ranges::count(current_nodes_, node) > 0) continue;
+      snapshot_nodes_.push_back(node);
+      cluster_->save_disk_snapshot(node);
+    }
+  }
+
+  void import_current_volumes() {
+    std::vector<SimDisk> volumes;
+    for (const NodeId node : current_nodes_) volumes.push_back(cluster_->get_node_disk(node));
+    expect_ok(campaign::OperatorMistakes(*cluster_).import_volumes(volumes, {.is_latest = true}));
+  }
+
   Bytes read_after_return() {
     stop_members_and_writer();
     replace_current_members();
@@ -474,12 +491,7 @@ TEST_F(FormerHolderTest, HandsOverNoUnconfirmedPutWithoutACopy) {
 
 TEST_F(FormerHolderTest, HandsOverAnUnconfirmedConditionalDelete) {
   start_and_save_snapshots();
-  // The other nodes would commit their copies of the proposal.
-  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
-    if (std::ranges::count(snapshot_nodes_, node) + std::ranges::count(current_nodes_, node) > 0) continue;
-    snapshot_nodes_.push_back(node);
-    cluster_->save_disk_snapshot(node);
-  }
+  save_other_snapshots();
   RequestContext context = make_context();
   context.expected_version = run_task(get_objects().read_record(context, Bytes(key_))).value().version;
   expect_ok(run_task(get_objects().delete_object(context, Bytes(key_))));
@@ -493,12 +505,7 @@ INSTANTIATE_TEST_SUITE_P(, FormerConditionalHolderTest, testing::Bool());
 TEST_P(FormerConditionalHolderTest, HandsOverAnUnconfirmedConditionalPutUnlessItIsAManifest) {
   key_ = "obucket/key";
   start_and_save_snapshots();
-  // The other nodes would commit their copies of the proposal.
-  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
-    if (std::ranges::count(snapshot_nodes_, node) + std::ranges::count(current_nodes_, node) > 0) continue;
-    snapshot_nodes_.push_back(node);
-    cluster_->save_disk_snapshot(node);
-  }
+  save_other_snapshots();
   RequestContext context = make_context();
   context.expected_version = run_task(get_objects().read_record(context, Bytes(key_))).value().version;
   const auto writer = run_task(get_objects().create_object(context, Bytes(key_), Layout::for_size(3))).value();
@@ -506,6 +513,44 @@ TEST_P(FormerConditionalHolderTest, HandsOverAnUnconfirmedConditionalPutUnlessIt
   const s3::ObjectMetadata metadata{.part_count = GetParam() ? 1U : 0U};
   expect_ok(run_task(writer->commit(s3::encode_stored(metadata), get_deadline())));
   EXPECT_EQ(read_after_unconfirmed_return(), GetParam() ? "old" : "new");
+}
+
+TEST_F(FormerHolderTest, KeepsTheUnconfirmedManifestOfANewKeyForAnImport) {
+  key_ = "obucket/key";
+  is_new_key_ = true;
+  start_and_save_snapshots();
+  save_other_snapshots();
+  RequestContext context = make_context();
+  context.expected_version = Version{};
+  const auto writer = run_task(get_objects().create_object(context, Bytes(key_), Layout::for_size(3))).value();
+  expect_ok(run_task(writer->write_stripe(0, "new", get_deadline())));
+  expect_ok(run_task(writer->commit(s3::encode_stored(s3::ObjectMetadata{.part_count = 1}), get_deadline())));
+  ASSERT_EQ(read_after_unconfirmed_return(), kDeleted);
+  import_current_volumes();
+  EXPECT_EQ(read_value(), "new");
+}
+
+TEST_F(FormerHolderTest, KeepsTheTailStripesOfAnObjectForAnImport) {
+  start_and_save_snapshots();
+  save_other_snapshots();
+  const Layout layout{200, 2 * kStripeSize};
+  auto writer = run_task(get_objects().create_object(make_context(), Bytes(key_), layout)).value();
+  for (const std::uint32_t stripe : {0, 1})
+    expect_ok(run_task(writer->write_stripe(stripe, Bytes(100, 'x'), get_deadline())));
+  expect_ok(run_task(writer->commit({}, get_deadline())));
+  writer.reset();
+  const Version version = run_task(get_objects().read_record(make_context(), Bytes(key_))).value().version;
+  const Bytes tail_key = make_tail_stripe_key(get_stored_key(), version, 1).substr(sizeof(TenantId));
+  const auto has_tail_stripe = [&] {
+    return run_task(get_objects().read_record(make_context(), tail_key)).value().exists;
+  };
+  stop_members_and_writer();
+  replace_current_members();
+  start_current_volumes();
+  run_for(30s);
+  ASSERT_FALSE(has_tail_stripe());
+  import_current_volumes();
+  EXPECT_TRUE(has_tail_stripe());
 }
 
 TEST_F(FormerHolderTest, AnUnconfirmedPutUndoesNoLaterConditionalWrite) {
