@@ -62,7 +62,7 @@ bool may_be_lost(const NodeState& node, GroupId group, const KeyedRecord& entry,
   const ClusterMap& map = node.maps.get_map();
   const Epoch epoch = entry.record.version.epoch;
   if (!is_importable(entry) || count_changed_members(map, group, epoch) < kCommitQuorum) return false;
-  if (is_importable_if_absent(map, entry) || (!entry.record.is_confirmed && is_self_contained(entry))) return true;
+  if (is_importable_if_absent(map, entry)) return true;
   if (!entry.record.is_confirmed && !may_apply_late(map, entry)) return false;
   if (epoch >= map.tombstone_epoch && !requires_import(node.maps, group, epoch)) return true;
   if (!entry.record.is_confirmed) return false;
@@ -117,8 +117,7 @@ Task<Status> hand_over_record(NodeState node, const KeyedRecord& entry, absl::fl
   // The lookup may have brought a newer map.
   if (requires_import(node.maps, node.memberships.locate_key(entry.key).get_group(), entry.record.version.epoch) ||
       !(entry.record.is_confirmed || may_apply_late(node.maps.get_map(), entry))) {
-    if (is_missing && (entry.record.is_confirmed || lookup->record.version == Version{} || is_self_contained(entry)))
-      kept_keys.insert(entry.key);
+    if (is_missing && (entry.record.is_confirmed || lookup->record.version == Version{})) kept_keys.insert(entry.key);
     co_return absl::OkStatus();
   }
   if (!is_missing && !lacks_all_shards(*lookup, entry.record)) co_return absl::OkStatus();

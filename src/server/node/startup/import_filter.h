@@ -19,11 +19,6 @@ namespace tierq {
 // False for the state of conditional writes, and for deletions that other keys depend on.
 bool is_importable(const KeyedRecord& entry);
 
-// Whether one copy makes `entry` readable, if the cluster has any parts that it names.
-inline bool is_self_contained(const KeyedRecord& entry) {
-  return entry.record.exists && entry.record.layout.is_small() && !entry.record.whole_layout;
-}
-
 // Whether the write of `record` is later than all that `lookup` has found of `key`.
 bool is_missing_record(const ClusterMap& map, std::string_view key, const Record& record, const Lookup& lookup);
 

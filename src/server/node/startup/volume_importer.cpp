@@ -108,7 +108,6 @@ class VolumeImporter {
 
   Task<ImportResult> run_import(const NodeMetadata& metadata) {
     node_id_ = metadata.node_id;
-    disk_count_ = metadata.store_ids.size();
     is_snapshot_ = is_snapshot(get_map(), stored_.map, node_id_, volume_);
     result_.is_foreign = !shares_history();
     if (!result_.is_foreign) {
@@ -250,16 +249,6 @@ class VolumeImporter {
     return lookup.record.version != Version{} || epoch < get_map().min_write_epoch;
   }
 
-  bool has_own_copy(const KeyedRecord& entry) {
-    for (std::uint8_t disk = 0; disk < disk_count_ && is_self_contained(entry); ++disk) {
-      for (std::uint8_t index = 0; index < entry.record.layout.get_shard_count(); ++index) {
-        if (ShardCatalog(volume_, disk).find_entry({entry.key, entry.record.version, 0, index}).value_or(std::nullopt))
-          return true;
-      }
-    }
-    return false;
-  }
-
   [[nodiscard]] bool is_last_membership(MembershipInterval membership_interval) const {
     const Group& group = get_stored_group(membership_interval.group);
     const std::optional<std::size_t> slot = group.find_slot(node_id_);
@@ -299,9 +288,7 @@ class VolumeImporter {
     }
     // An interrupted write may lack its shards. A tail stripe has no confirmation, and replaces nothing.
     if (!entry.record.is_confirmed && !is_tail_stripe_key(entry.key)) {
-      const bool is_readable = lookup->record.version < entry.record.version && has_own_copy(entry);
-      if (is_lost && !is_readable && is_interrupted_write(entry.record, membership_interval, *lookup))
-        co_return absl::OkStatus();
+      if (is_lost && is_interrupted_write(entry.record, membership_interval, *lookup)) co_return absl::OkStatus();
       if (!options_.is_latest) {
         ++result_.unconfirmed_record_count;
         co_return absl::OkStatus();
@@ -398,7 +385,6 @@ class VolumeImporter {
   Epoch first_confirmed_epoch_ = 0;
   NodeId node_id_ = 0;  // Of the volume.
   bool is_snapshot_ = false;
-  std::size_t disk_count_ = 0;
   TenantFilter tenants_;
   ImportOptions options_;
   ReferenceChecker references_{maps_};

@@ -530,15 +530,6 @@ TEST_F(FormerHolderTest, KeepsTheUnconfirmedManifestOfANewKeyForAnImport) {
   EXPECT_EQ(read_value(), "new");
 }
 
-TEST_F(FormerHolderTest, KeepsAnExpiredOverwriteForAnImport) {
-  shorten_collection();
-  start_and_save_snapshots();
-  write_value("new");
-  ASSERT_EQ(read_after_unconfirmed_return(), "old");
-  import_current_volumes();
-  EXPECT_EQ(read_value(), "new");
-}
-
 TEST_F(FormerHolderTest, KeepsTheTailStripesOfAnObjectForAnImport) {
   start_and_save_snapshots();
   save_other_snapshots();
