@@ -414,6 +414,7 @@ class FormerHolderTest : public UnnoticedRollbackTest {
 
   void import_current_volumes() {
     std::vector<SimDisk> volumes;
+    volumes.reserve(current_nodes_.size());
     for (const NodeId node : current_nodes_) volumes.push_back(cluster_->get_node_disk(node));
     expect_ok(campaign::OperatorMistakes(*cluster_).import_volumes(volumes, {.is_latest = true}));
   }
