@@ -183,6 +183,11 @@ class ClientConnection final : public Exchange {
     }
   }
 
+  void refuse_request() {
+    stream_.try_write_all(kUnavailableResponse);
+    state_.cancellation.request_cancel();
+  }
+
   void cancel_if_gone() {
     if (!is_cancellable_ || !stream_.has_hung_up()) return;
     if (!allows_half_close_) {
@@ -298,7 +303,7 @@ class ClientConnection final : public Exchange {
   bool is_reused_ = false;
   bool is_cancellable_ = false;  // The current request.
   bool allows_half_close_ = false;
-  Timer half_close_timer_{runtime_.get_timers(), [this] { state_.cancellation.request_cancel(); }};
+  Timer half_close_timer_{runtime_.get_timers(), [this] { refuse_request(); }};
   bool is_reading_body_ = false;
   int repetition_count_ = 0;
   Timer interim_timer_{runtime_.get_timers(), [this] { repeat_continue(); }};

@@ -77,7 +77,7 @@ class Exchange {
   virtual void start_interim_responses() {}
 
   // From now on, the handler's task is cancelled when the client ends its stream. Such a client may still read, so
-  // with `allows_half_close` that happens only if the response does not begin within half a second.
+  // with `allows_half_close` it is cancelled only if the response does not begin within half a second, and gets 503.
   virtual void enable_cancellation(bool /*allows_half_close*/) {}
 
   // Through which that happens. May be null.
@@ -94,6 +94,9 @@ class Exchange {
   virtual Task<Status> send_body(std::string_view data) = 0;
 };
 
+inline constexpr std::string_view kUnavailableResponse =
+    "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nRetry-After: 1\r\nContent-Length: 0\r\n\r\n";
+
 class Handler {
  public:
   virtual ~Handler() = default;
@@ -102,9 +105,7 @@ class Handler {
 
   // A whole response, with its status line. A full table of connections sends it to a request that it closes before
   // `Exchange::set_tenant`.
-  [[nodiscard]] virtual std::string_view get_eviction_response() const {
-    return "HTTP/1.1 503 Service Unavailable\r\nConnection: close\r\nRetry-After: 1\r\nContent-Length: 0\r\n\r\n";
-  }
+  [[nodiscard]] virtual std::string_view get_eviction_response() const { return kUnavailableResponse; }
 };
 
 }  // namespace tierq::http

@@ -371,6 +371,11 @@ TEST_F(HttpServerTest, AnswersAClientThatHalfClosesUnlessItsRequestWaits) {
   wait_until([&] { return handler.blocked_count == 0; });
 
   client = send_text(request);
+  client->shut_down_output();
+  EXPECT_THAT(receive_text(*client), StartsWith("HTTP/1.1 503"));
+  EXPECT_EQ(handler.blocked_count, 0);
+
+  client = send_text(request);
   wait_until([&] { return handler.blocked_count == 1; });
   client->shut_down_output();
   runtime.run_task(sleep_for(runtime, 5ms));
