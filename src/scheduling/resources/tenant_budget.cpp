@@ -90,8 +90,8 @@ bool TenantBudget::can_grant(TenantId tenant, std::uint64_t amount) {
 
 bool TenantBudget::can_grant_to_class(BudgetAccount account, std::uint64_t amount) {
   const double rate = has_reservations() ? config_.reservations->get_class_rate(account) : 0;
-  if (rate == 0 || amount + get_unused_guarantee() > config_.capacity - used_amount_) return false;
   const std::uint64_t total_amount = config_.capacity / kFirstGrantDivisor;
+  if (rate == 0 || amount + get_unused_guarantee() + (total_amount / 2) > config_.capacity - used_amount_) return false;
   const std::uint64_t held_amount = get_held_amount(account);
   return held_amount == 0 || static_cast<double>(held_amount + amount) <=
                                  static_cast<double>(total_amount) * rate / config_.reservations->get_total();

@@ -21,7 +21,7 @@ namespace tierq {
 // reservations. An eighth is for the first grant of each, since a small tenant's guarantee is less than one grant.
 //
 // Each traffic class has its own queue, and its grants count for its tenant. A class whose tenant can get no more may
-// use that eighth too: for one grant, or in proportion to its reserved rate.
+// use that eighth too, while half of it remains: for one grant, or in proportion to its reserved rate.
 class TenantBudget {
  public:
   // Returns its amount when it is destroyed. Must not outlive the budget.

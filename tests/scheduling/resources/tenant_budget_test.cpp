@@ -98,6 +98,18 @@ TEST_F(TenantBudgetTest, AReservedClassGetsGrantsBesideItsTenantsOtherClasses) {
   EXPECT_EQ(acquire_all(make_budget_account(1, 0)), 6);
 }
 
+TEST_F(TenantBudgetTest, ClassesLeaveRoomForTheFirstGrantsOfOtherTenants) {
+  reservations_.set_reservation(1, 4000);
+  reservations_.set_reservation(2, 20);
+  for (TenantId tenant = 3; tenant < 50; ++tenant) request_units(tenant, 100);
+  for (std::uint8_t index = 0; index < 2; ++index) {
+    reservations_.set_class_rate(make_budget_account(1, index), 2000);
+    while (TenantBudget::Grant grant = budget_.try_acquire_grant(make_budget_account(1, index), 1))
+      grants_[1].push_back(std::move(grant));
+  }
+  EXPECT_TRUE(budget_.try_acquire_grant(2, 4));
+}
+
 TEST_F(TenantBudgetTest, ALargeRequestGetsItsTurnBesideTheSmallOnesOfAnotherClass) {
   const auto acquire_amount = [&](std::uint8_t index, std::uint64_t amount) -> Task<> {
     auto grant = co_await budget_.acquire_grant(make_budget_account(1, index), amount, process_.now() + 1h);
