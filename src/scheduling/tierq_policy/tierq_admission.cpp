@@ -202,7 +202,7 @@ class TierqAdmission::StripeTicket final : public Ticket, public qos::Operation 
     co_return is_charged;
   }
 
-  // Waits while the replies of `account` use up its limit share. Yields false if the request is to be refused.
+  // Waits while the replies of `account` use up its limit share. Yields false if that takes too long.
   Task<bool> wait_for_admission(TenantId account, TimePoint refusal_time) const {
     // Released requests that wait here would all start at once.
     const TimePoint start_time = now();
@@ -552,11 +552,14 @@ TimePoint TierqAdmission::get_refusal_time(const AdmissionRequest& request) cons
 }
 
 Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionRequest request) {
+  return admit_until(request, get_refusal_time(request));
+}
+
+Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_until(AdmissionRequest request, TimePoint refusal_time) {
   const TenantId tenant = request.tenant;
   if (!request.is_continuation || !tenants_.contains(tenant)) {
     if (Status status = check_queue_space(tenant, request.traffic_class); !status.ok()) co_return status;
   }
-  const TimePoint refusal_time = get_refusal_time(request);
   auto ticket = std::make_unique<StripeTicket>(
       *this, tenant,
       request.is_price_estimated ? tenants_.at(tenant).get_estimated_price(request.traffic_class) : request.price,
@@ -600,6 +603,12 @@ Task<Result<std::unique_ptr<Ticket>>> TierqAdmission::admit_request(AdmissionReq
   if (is_admitted && limit_shares_.is_exhausted(tenant, request.deadline) && !ticket->overtakes()) {
     update_stopwatch(/*lacks_limit_share=*/true);
     is_admitted = co_await ticket->wait_for_admission(tenant, refusal_time);
+  }
+  // It was released, but found no limit share. It gives up its room in the window, and waits for another release.
+  if (!is_admitted && runtime_.now() < refusal_time) {
+    update_stopwatch(/*lacks_limit_share=*/false);
+    ticket.reset();
+    co_return co_await admit_until(request, refusal_time);
   }
   if (is_admitted && ticket->state == qos::Operation::State::kActive && has_excess_in_flight(ticket->price)) {
     window_.defer_operation(*ticket);

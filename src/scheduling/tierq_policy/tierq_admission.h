@@ -77,6 +77,7 @@ class TierqAdmission final : public Admission {
   [[nodiscard]] bool may_queue_first_request(const qos::TenantRates& rates, std::uint32_t tenant_queued_count,
                                              double free_count) const;
   [[nodiscard]] TimePoint get_refusal_time(const AdmissionRequest& request) const;
+  Task<Result<std::unique_ptr<Ticket>>> admit_until(AdmissionRequest request, TimePoint refusal_time);
   qos::Backlog prepare_report(std::size_t link_index);
   [[nodiscard]] Status make_excess_status(TenantId tenant) const;
   void resume_operations(TimePoint now);

@@ -1,4 +1,4 @@
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <cstdlib>
 
@@ -46,6 +46,18 @@ TEST(LimitTest, APauseOfEveryProcessReleasesNoExtraBurst) {
   cluster.run_for(15s);
   expect_limits(cluster);
   EXPECT_GE(cluster.get_tenants()[0].history.sum_completions(17s, 19s), 0.9 * 2000);
+}
+
+// The queues stay far below their bounds, and the timeout is 10 s.
+TEST(LimitTest, RequestsThatLackLimitShareAfterAPauseOfTheNodesWaitForIt) {
+  ShareCluster cluster({}, {{.policy = {.limit = 40}, .load = 11}});
+  cluster.run_for(12s);
+  for (std::size_t node = 0; node < cluster.get_gateway_host(0); ++node) cluster.get_process(node).pause();
+  cluster.run_for(5s);
+  for (std::size_t node = 0; node < cluster.get_gateway_host(0); ++node) cluster.get_process(node).resume();
+  cluster.run_for(20s);
+  expect_limits(cluster);
+  EXPECT_THAT(cluster.get_tenants()[0].history.refusal_waits, testing::Each(testing::Gt(9s)));
 }
 
 class MissedPolicyTest : public testing::TestWithParam<std::uint64_t> {};

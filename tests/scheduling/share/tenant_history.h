@@ -75,6 +75,7 @@ struct TenantHistory {
 
   std::vector<Event> arrivals;
   std::vector<Event> completions;
+  std::vector<Duration> refusal_waits;
   std::vector<Duration> waits;  // Of the completed requests that waited for a grant or for limit share.
 };
 

@@ -38,7 +38,10 @@ Task<> TestGateway::serve_request(TenantId tenant, double units) {
   const TimePoint deadline = start_time + config.timeout;
   const Cost price = std::chrono::duration_cast<Cost>(unit_cost_ * units);
   const auto ticket = co_await admission_.admit_request({.tenant = tenant, .price = price, .deadline = deadline});
-  if (!ticket.ok()) co_return;
+  if (!ticket.ok()) {
+    config.history.refusal_waits.push_back(process_.now() - start_time);
+    co_return;
+  }
   Duration service_time = config.service_time;
   if (config.max_service_jitter > 0ns)
     service_time += process_.get_random().draw_duration(0ns, config.max_service_jitter);
