@@ -9,5 +9,5 @@ function(add_archive_tests name script archive)
   endforeach()
 endfunction()
 
-add_archive_tests(OpensStoreOfVersion upgrade_test.py store 0.3.0 0.5.0 0.6.0)
+add_archive_tests(OpensStoreOfVersion upgrade_test.py store 0.3.0 0.5.0 0.6.0 0.7.0)
 add_archive_tests(RepairsStripesOfVersion missing_shards_test.py missing-shards 0.3.0 0.5.0)
