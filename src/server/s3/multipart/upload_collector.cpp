@@ -26,7 +26,10 @@ constexpr Duration kFlagRemovalDelay = 300ms;
 // From a write's last read of its key or from its flag: one timeout for its shards, and one for its commit.
 constexpr Duration kMaxWriteDuration = 2 * kStoreTimeout;
 
-// Outlasts the checks of a manifest, whose intervals double up to `kMaxWriteDuration`.
+// Between two checks of a manifest. The quota lags by this long after a plain write has replaced it unseen.
+constexpr Duration kMaxCheckInterval = 3s;
+
+// Outlasts the checks of a manifest, which go on for `kMaxWriteDuration`.
 constexpr Duration kReminderTimeout = kMaxWriteDuration + 10s;
 
 bool is_transient(const Status& status) {
@@ -209,9 +212,10 @@ Task<Status> UploadCollector::check_manifest(TenantStore& store, Step& step) {
       (co_await store_reminder(store, step.upload_id, step.state, kReminderTimeout, reminder_keys)).IgnoreError();
       schedule_flag_removal(tenant, step.upload_id, std::exchange(step.flag_keys, std::move(reminder_keys)));
     }
-    const Duration age = std::exchange(step.manifest_age, 2 * step.manifest_age);
-    if (age < kMaxWriteDuration) {
-      enqueue_step(tenant, step, age);
+    if (step.manifest_age < kMaxWriteDuration) {
+      const Duration interval = std::min(step.manifest_age, kMaxCheckInterval);
+      step.manifest_age += interval;
+      enqueue_step(tenant, step, interval);
     } else {
       schedule_flag_removal(tenant, step.upload_id, std::move(step.flag_keys));
     }

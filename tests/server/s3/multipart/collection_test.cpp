@@ -116,7 +116,7 @@ TEST(CollectionCrashTest, ARepeatedPartCountsOnceWheneverItsFirstAttemptEnds) {
 
 // The plain write has read the key before the completion, and commits this long after it.
 class UnseenManifestTest : public CollectionTest, public testing::WithParamInterface<int> {};
-INSTANTIATE_TEST_SUITE_P(Milliseconds, UnseenManifestTest, testing::Values(100, 1500, 40'000));
+INSTANTIATE_TEST_SUITE_P(Milliseconds, UnseenManifestTest, testing::Values(100, 1500, 20'000, 40'000, 59'000));
 
 TEST_P(UnseenManifestTest, PartsStopCountingAfterAPlainWriteThatNeverSawTheManifest) {
   TenantStore plain_store(runtime, store, 1);
@@ -125,7 +125,7 @@ TEST_P(UnseenManifestTest, PartsStopCountingAfterAPlainWriteThatNeverSawTheManif
   const Duration delay = std::chrono::milliseconds(GetParam());
   simulator.run_for(delay);
   ASSERT_TRUE(simulator.run_task(plain_store.commit_object(*writer, encode_stored(ObjectMetadata()))).ok());
-  simulator.run_for(delay + 1s);
+  simulator.run_for(std::min<Duration>(delay + 1s, 4s));
   EXPECT_EQ(sum_part_bytes(), 0);
 }
 
@@ -141,16 +141,17 @@ TEST_F(CollectionTest, PartsStopCountingIfTheGatewayStopsBeforeASlowPlainWrite) 
   EXPECT_EQ(sum_part_bytes(), 0);
 }
 
-// The checks' intervals double, and a quota may lag by only 5 s.
+// The parts of a gateway that stops should count for only about 15 s.
 using KnownIssueUnseenManifest = CollectionTest;
 
-TEST_F(KnownIssueUnseenManifest, PartsStopCountingSecondsAfterASlowPlainWrite) {
+TEST_F(KnownIssueUnseenManifest, PartsStopCountingSoonIfTheGatewayStopsBeforeASlowPlainWrite) {
   TenantStore plain_store(runtime, store, 1);
   const auto writer = simulator.run_task(plain_store.write_bytes("obucket/key", {}, std::nullopt)).value();
   ASSERT_EQ(get_outcome(completion), "200");
-  simulator.run_for(20s);
+  simulator.run_for(1s);
+  restart_gateway(0);
   ASSERT_TRUE(simulator.run_task(plain_store.commit_object(*writer, encode_stored(ObjectMetadata()))).ok());
-  simulator.run_for(5s);
+  simulator.run_for(20s);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(sum_part_bytes(), 0), "sum_part_bytes");
 }
 
