@@ -225,6 +225,36 @@ TEST_F(AbandonedBucketTest, AnImportDeletesNoBucketThatWasCreatedAgainAfterARoll
   EXPECT_EQ(get_outcome({"PUT", "/bucket/key", "data"}), "200");
 }
 
+// The bucket is empty most of the time, and the gateway has a lease on it.
+TEST_F(AbandonedBucketTest, AnImportDeletesNoBucketUnderAnAcknowledgedPut) {
+  run_for(1s);
+  for (NodeId node = 0; node < kGroupSize; ++node) cluster_->save_disk_snapshot(node);
+  ASSERT_EQ(get_outcome({"DELETE", "/bucket"}), "204");
+  run_for(15s);
+  const SimDisk volume = cluster_->get_node_disk(0);
+  for (NodeId node = 0; node < kGroupSize; ++node)
+    ASSERT_TRUE(cluster_->restart_process(cluster_->get_node_process(node), RestartDisk::kStale).ok());
+  run_for(20s);
+  int put_count = 0;
+  const auto write_objects = [&]() -> Task<> {
+    const Call put{"PUT", "/bucket/key", "data"};
+    const Call head{"HEAD", "/bucket"};
+    const Call deletion{"DELETE", "/bucket/key"};
+    for (; (co_await send_call(put)).status == 200; ++put_count) {
+      const Reply bucket = co_await send_call(head);
+      EXPECT_EQ(bucket.status, 200);
+      co_await send_call(deletion);
+      co_await sleep_for(cluster_->get_gateway_process(0), 90ms);
+    }
+  };
+  TaskScope writes;
+  writes.spawn(write_objects());
+  run_for(1050ms);
+  ASSERT_TRUE(campaign::OperatorMistakes(*cluster_).import_volumes({volume}).ok());
+  run_for(1s);
+  EXPECT_GT(put_count, 5);
+}
+
 using KnownIssueRestoredBucket = AbandonedBucketTest;
 
 // The simulated rollback hides the write counts, as the restore of etcd together with the volumes does.

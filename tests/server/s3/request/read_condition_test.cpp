@@ -331,6 +331,17 @@ TEST_F(ReadConditionTest, ACopyDoesNotInheritTheListedDateOfAnOvertakenWrite) {
   EXPECT_GT(get_listed_date(*this, "/bucket?prefix=copy"), copy_time - 1s);
 }
 
+// A mirror in another cluster has the date of its upload, and a sync replaces it only by a newer object.
+TEST_F(ReadConditionTest, ACopyOfAnOldObjectIsNewerThanAMirrorOfItsPredecessor) {
+  run_call({"PUT", "/bucket/backup", "old"});
+  run_call({"PUT", "/bucket/key", "new"});
+  simulator.run_for(1h);
+  const WallTime mirror_time = runtime.get_wall_time();
+  simulator.run_for(1h);
+  ASSERT_EQ(get_outcome({"PUT", "/bucket/key", "", {{"x-amz-copy-source", "/bucket/backup"}}}), "200");
+  EXPECT_GT(get_listed_date(*this, "/bucket?prefix=key"), mirror_time);
+}
+
 // `aws s3 sync` between buckets skips an object of the same size unless it is newer than its copy. No date can pass
 // both this test and `AFileThatChangesDuringItsPutIsNewerThanTheObject`.
 using KnownIssueObjectDate = ServiceTest;
