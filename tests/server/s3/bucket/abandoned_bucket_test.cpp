@@ -225,8 +225,11 @@ TEST_F(AbandonedBucketTest, AnImportDeletesNoBucketThatWasCreatedAgainAfterARoll
   EXPECT_EQ(get_outcome({"PUT", "/bucket/key", "data"}), "200");
 }
 
-// The bucket is empty most of the time, and the gateway has a lease on it.
-TEST_F(AbandonedBucketTest, AnImportDeletesNoBucketUnderAnAcknowledgedPut) {
+// The bucket is empty most of the time, and the gateway has a lease on it. The parameter delays the import.
+class BucketImportTest : public AbandonedBucketTest, public testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(Milliseconds, BucketImportTest, testing::Range(0, 300, 50));
+
+TEST_P(BucketImportTest, DeletesNoBucketUnderAnAcknowledgedPut) {
   run_for(1s);
   for (NodeId node = 0; node < kGroupSize; ++node) cluster_->save_disk_snapshot(node);
   ASSERT_EQ(get_outcome({"DELETE", "/bucket"}), "204");
@@ -249,7 +252,7 @@ TEST_F(AbandonedBucketTest, AnImportDeletesNoBucketUnderAnAcknowledgedPut) {
   };
   TaskScope writes;
   writes.spawn(write_objects());
-  run_for(1050ms);
+  run_for(1s + std::chrono::milliseconds(GetParam()));
   ASSERT_TRUE(campaign::OperatorMistakes(*cluster_).import_volumes({volume}).ok());
   run_for(1s);
   EXPECT_GT(put_count, 5);

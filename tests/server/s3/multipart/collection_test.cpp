@@ -141,6 +141,17 @@ TEST_F(CollectionTest, PartsStopCountingIfTheGatewayStopsBeforeASlowPlainWrite) 
   EXPECT_EQ(sum_part_bytes(), 0);
 }
 
+TEST_F(CollectionTest, PartsStopCountingIfAllGatewaysRestartBeforeAVerySlowPlainWrite) {
+  TenantStore plain_store(runtime, store, 1);
+  const auto writer = simulator.run_task(plain_store.write_bytes("obucket/key", {}, std::nullopt)).value();
+  ASSERT_EQ(get_outcome(completion), "200");
+  simulator.run_for(25s);
+  for (const std::size_t gateway : {0, 1}) restart_gateway(gateway);
+  ASSERT_TRUE(simulator.run_task(plain_store.commit_object(*writer, encode_stored(ObjectMetadata()))).ok());
+  simulator.run_for(2min);
+  EXPECT_EQ(sum_part_bytes(), 0);
+}
+
 // The parts of a gateway that stops should count for only about 15 s.
 using KnownIssueUnseenManifest = CollectionTest;
 
