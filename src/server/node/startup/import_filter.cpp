@@ -68,7 +68,8 @@ bool is_dependent_deletion(std::string_view key, const Record& record) {
   const std::string_view client_key = get_client_key(key);
   if (client_key.starts_with(s3::kDeletedBucketKeyPrefix)) return true;
   if (is_abort(key, record)) return false;
-  return !record.exists && (is_tail_stripe_key(key) || client_key.starts_with(s3::kUploadKeyPrefix) ||
+  return !record.exists && (is_tail_stripe_key(key) || client_key.starts_with(s3::kBucketKeyPrefix) ||
+                            client_key.starts_with(s3::kUploadKeyPrefix) ||
                             client_key.starts_with(s3::kPartKeyPrefix) || client_key.starts_with(kCollectionKeyPrefix));
 }
 

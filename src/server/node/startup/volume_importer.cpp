@@ -14,7 +14,6 @@
 #include "server/node/startup/import_filter.h"
 #include "server/node/startup/voted_epoch_table.h"
 #include "storage/protocol/import_messages.h"
-#include "storage/protocol/record_lister.h"
 #include "storage/protocol/record_reader.h"
 #include "storage/store/node_metadata.h"
 #include "storage/store/shard_catalog.h"
@@ -269,16 +268,6 @@ class VolumeImporter {
     const Result<Lookup> lookup = co_await look_up_record(maps_, entry.key, {.deadline = get_deadline()});
     if (!lookup.ok()) co_return lookup.status();
     const bool is_missing = is_missing_record(get_map(), entry.key, entry.record, *lookup);
-    // A bucket's deletion is repeated only while it has no object.
-    if (!entry.record.exists && entry.key.compare(sizeof(TenantId), 1, s3::kBucketKeyPrefix) == 0) {
-      const Bytes prefix =
-          entry.key.substr(0, sizeof(TenantId)) + s3::make_object_key({entry.key.substr(sizeof(TenantId) + 1), ""});
-      for (std::optional<Bytes> begin = prefix; begin;) {
-        Result<RecordPage> page = co_await list_records(maps_, {*begin, s3::get_prefix_end(prefix)}, 1, get_deadline());
-        if (!page.ok() || !page->records.empty()) co_return page.status();
-        begin = std::move(page->next_key);
-      }
-    }
     for (const TimePoint deadline = get_deadline(); has_lost_keys && get_map().epoch < lookup->map_epoch;) {
       if (runtime_.now() >= deadline)
         co_return absl::UnavailableError("the nodes have a newer map than the controllers");

@@ -116,14 +116,6 @@ Task<Status> store_bucket(Operation& operation, BucketMetadata metadata) {
   co_return status;
 }
 
-// The write outranks a deletion that a rollback has undone, so that no import repeats it.
-Task<Status> rewrite_bucket(Operation& operation) {
-  const Bytes key = make_bucket_key(operation.get_name().bucket);
-  const Result<Record> record = co_await operation.store.head_object(key);
-  if (!record.ok()) co_return record.status();
-  co_return co_await operation.store.put_object(key, {}, record->metadata, record->version);
-}
-
 // rclone sends CreateBucket with an upload's ACL before that upload, which must not publish the bucket's other objects.
 // An empty bucket may be that of an earlier attempt.
 Task<Status> publish_existing_bucket(Operation& operation) {
@@ -249,7 +241,6 @@ Task<Result<Response>> create_bucket(Operation& operation) {
   Status status = (co_await operation.store.head_object(make_bucket_key(bucket))).status();
   // An interrupted DeleteBucket must not apply after this response.
   if (status.ok()) status = (co_await operation.buckets.retain_bucket_after_deletion(operation.store, bucket)).status();
-  if (status.ok()) status = co_await rewrite_bucket(operation);
   const bool is_new = absl::IsNotFound(status) || is_missing_bucket_error(status);
   if (is_new) status = co_await store_bucket(operation, metadata);
   if (!status.ok() && !absl::IsAlreadyExists(status)) co_return status;

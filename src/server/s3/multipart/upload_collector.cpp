@@ -29,8 +29,8 @@ constexpr Duration kMaxWriteDuration = 2 * kStoreTimeout;
 // Between two checks of a manifest. The quota lags by this long after a plain write has replaced it unseen.
 constexpr Duration kMaxCheckInterval = 3s;
 
-// Another gateway then checks the upload too, whether or not this one has stopped.
-constexpr Duration kReminderTimeout = 5s;
+// Outlasts the checks of a manifest, which go on for `kMaxWriteDuration`.
+constexpr Duration kReminderTimeout = kMaxWriteDuration + 10s;
 
 bool is_transient(const Status& status) {
   return is_busy(status) || is_outage(status) || absl::IsAlreadyExists(status);

@@ -76,13 +76,6 @@ void set_object_date(ObjectMetadata& metadata, WriteTimes times, const Record& r
     metadata.fields.push_back({std::string(kStartTimeField), std::to_string(start_time.count())});
 }
 
-void set_copy_listed_time(ObjectMetadata& metadata, Duration source_time, const Record& replaced) {
-  const Duration time =
-      std::min(get_listed_time(metadata), std::max(source_time, get_listed_time(decode_dates(replaced)) + 1s));
-  std::erase_if(metadata.fields, [](const Parameter& field) { return field.name == kStartTimeField; });
-  metadata.fields.push_back({std::string(kStartTimeField), std::to_string(time.count())});
-}
-
 void set_clock_lag(std::vector<Parameter>& fields, Duration lag) {
   std::erase_if(fields, [](const Parameter& field) { return field.name == kClockLagField; });
   if (lag > 0s) fields.push_back({std::string(kClockLagField), std::to_string(lag / 1s)});

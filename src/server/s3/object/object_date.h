@@ -29,9 +29,6 @@ struct WriteTimes {
 // Requires `metadata.part_count`.
 void set_object_date(ObjectMetadata& metadata, WriteTimes times, const Record& replaced, bool is_upgrade_finalized);
 
-// Lists a server-side copy with the time of its source, but after `replaced`. Call after `set_object_date`.
-void set_copy_listed_time(ObjectMetadata& metadata, Duration source_time, const Record& replaced);
-
 // Lifecycle rules count from the date of an object or upload plus this lag. `fields` are those of its metadata.
 void set_clock_lag(std::vector<Parameter>& fields, Duration lag);
 Duration get_clock_lag(const std::vector<Parameter>& fields);

@@ -70,8 +70,6 @@ Task<Status> ObjectWrite::commit_write(std::unique_ptr<ObjectWriter> writer, Obj
   const Duration now = operation_.get_timestamp();
   set_object_date(metadata, {now - (store.get_runtime().now() - start_time_), now}, writer->get_previous_record(),
                   store.is_upgrade_finalized());
-  if (source_time_ && store.is_upgrade_finalized())
-    set_copy_listed_time(metadata, *source_time_, writer->get_previous_record());
   set_clock_lag(metadata.fields, store.estimate_clock_error().max_lag);
   const Status status = co_await try_commit(*writer, metadata);
   if (!absl::IsAlreadyExists(status) || expected_version_ != Version{}) co_return status;

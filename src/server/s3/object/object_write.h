@@ -20,8 +20,6 @@ class ObjectWrite {
   // Makes the write conditional on `version`. Fails with a conflict if its preconditions held on another version.
   Status expect_version(Version version);
 
-  void set_source_time(Duration time) { source_time_ = time; }
-
   // Sets the date of `metadata`. Unless the error is one of 5xx, the object is not readable after it.
   Task<Status> commit_write(std::unique_ptr<ObjectWriter> writer, ObjectMetadata& metadata);
 
@@ -44,7 +42,6 @@ class ObjectWrite {
   Bytes key_;
   TimePoint start_time_ = operation_.store.get_runtime().now();
   Duration bucket_creation_time_{};  // Tells the bucket from a later one with its name.
-  std::optional<Duration> source_time_;  // The listed time of a copy's source.
   bool has_begun_ = false;
   std::optional<Version> expected_version_;
 };

@@ -1,7 +1,6 @@
 #include "server/s3/auth/authorizer.h"
 #include "server/s3/handlers.h"
 #include "server/s3/object/conflict_backoff.h"
-#include "server/s3/object/object_date.h"
 #include "server/s3/object/object_write.h"
 #include "server/s3/object/overwrite_detector.h"
 #include "server/s3/object/stored_fields.h"
@@ -46,7 +45,6 @@ Task<Result<ObjectMetadata>> try_copy(Operation& operation, ObjectWrite& write, 
   const auto source = co_await operation.open_copy_source();
   if (!source.ok()) co_return source.status();
   const ObjectMetadata& source_metadata = (*source)->get_metadata();
-  if (!self_copy) write.set_source_time(get_listed_time(source_metadata));
   if (!fields) fields = source_metadata.fields;
   const Result<TagSet> tags = operation.request.find_field("x-amz-tagging-directive") == "REPLACE"
                                   ? parse_tagging_field(operation.request.find_field("x-amz-tagging").value_or(""))
