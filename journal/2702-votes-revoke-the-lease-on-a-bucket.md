@@ -24,7 +24,7 @@ Both fields are appended, and their defaults mean the earlier behavior, so they 
 One byte in each vote, and one search of a usually empty map for each vote and each check of a bucket; not measured. No further call, except for a tenant that writes to a bucket's name within 275 ms of that listing.
 
 ## What remains
-Lookups carry no flag. With all those clocks stopped, a read can still take the deleted bucket for an empty one, and the leases on ACLs and CORS rules rest on clocks alone.
+Lookups carry no flag. With all those clocks stopped, a read can still take the deleted bucket for an empty one (`KnownIssueFrozenCluster.*`), and the leases on ACLs and CORS rules rest on clocks alone.
 
 ## Test
 `FrozenClusterTest.RefusesAPutToTheDeletedBucket` was an expected failure. It now requires `NoSuchBucket` at each of its 50 times of the freeze, and fails without the flag. Clocks cannot be stopped for real processes here.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "server/s3/cluster_service_fixture.h"
 
 namespace tierq::s3 {
@@ -69,18 +71,32 @@ class FrozenClusterTest : public FrozenGatewayTest {
     co_await sleep_for(process, kBucketLeaseDuration * 11 / 10);
     for (NodeId node = 0; node < cluster_->get_node_count(); ++node) cluster_->get_node_process(node).resume();
   }
+
+  // Sends `call` after a freeze at each of 50 times. Returns the number of outcomes other than NoSuchBucket.
+  int count_missed_deletions(const Call& call) {
+    for (NodeId node = 0; node < cluster_->get_node_count(); ++node)
+      cluster_->get_node_disk(node).set_config({.minimum_sync_latency = 10us, .maximum_sync_latency = 10us});
+    int missed_count = 0;
+    for (Duration delay{}; delay < 10ms; delay += 200us) {
+      EXPECT_EQ(run_call({"PUT", "/bucket"}).get_outcome(), "200");
+      acquire_bucket_lease();
+      cluster_->get_gateway_process(1).spawn(freeze_nodes(delay));
+      EXPECT_EQ(delete_bucket_during_freeze(), "204");
+      missed_count += run_call(call).get_outcome() == "NoSuchBucket" ? 0 : 1;
+    }
+    return missed_count;
+  }
 };
 
 TEST_F(FrozenClusterTest, RefusesAPutToTheDeletedBucket) {
-  for (NodeId node = 0; node < cluster_->get_node_count(); ++node)
-    cluster_->get_node_disk(node).set_config({.minimum_sync_latency = 10us, .maximum_sync_latency = 10us});
-  for (Duration delay{}; delay < 10ms; delay += 200us) {
-    ASSERT_EQ(run_call({"PUT", "/bucket"}).get_outcome(), "200");
-    acquire_bucket_lease();
-    cluster_->get_gateway_process(1).spawn(freeze_nodes(delay));
-    ASSERT_EQ(delete_bucket_during_freeze(), "204");
-    ASSERT_EQ(run_call({"PUT", "/bucket/key", "value"}).get_outcome(), "NoSuchBucket") << to_seconds(delay);
-  }
+  EXPECT_EQ(count_missed_deletions({"PUT", "/bucket/key", "value"}), 0);
+}
+
+using KnownIssueFrozenCluster = FrozenClusterTest;
+
+TEST_F(KnownIssueFrozenCluster, RefusesAListingOfTheDeletedBucket) {
+  const int missed_count = count_missed_deletions({"GET", "/bucket"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missed_count, 0), "missed_count");
 }
 
 }  // namespace
