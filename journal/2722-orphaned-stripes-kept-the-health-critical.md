@@ -21,6 +21,9 @@ When repair finds a stripe unreadable, it follows the anchor, the head and the m
 An import can mend the chain. So its end makes the members count those stripes again, or they would never rebuild the shards that no imported volume has. It also repeats the audits, which did not see an imported object without its stripes until the next scrub.
 A member that misses that message notices at its first sweep after 10 minutes, or at its next start. An auditor that misses it waits for the scrub, as before.
 
+My first version hid those keys in the function that also answers lookups, so members reported shards that they lacked. A completion could then have accepted a lost part, and a migration source have erased one of the last shards.
+I found that by reading, and `.NoMemberReports*` fails with it.
+
 ## Cost
 Each member keeps the keys of its orphaned stripes in memory, and makes up to 66 lookups for each, every 10 minutes at most. After a restart, the status counts them as missing until they are examined again.
 Every import into a cluster that has had an abandonment starts an audit, during which the health is `warning`. None of this was measured at size, and `spec/health.pml` does not model it.
@@ -29,4 +32,4 @@ Every import into a cluster that has had an abandonment starts an audit, during 
 The stripes keep their space (`KnownIssueOrphanedStripes.*`).
 
 ## Tests
-`OrphanedStripeTest.HealthRecovers*` and `test_the_health_recovers_*`, on real processes, were expected failures. `.AnImportRestores*` and `.TheStatusCounts*` fail if the end of an import is ignored. The other two guard the objects that must count.
+`OrphanedStripeTest.HealthRecovers*` and `test_the_health_recovers_*`, on real processes, were expected failures. `.AnImportRestores*` and `.TheStatusCounts*` fail if the end of an import is ignored. Two more guard the objects that must count.

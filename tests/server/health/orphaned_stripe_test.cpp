@@ -114,6 +114,32 @@ TEST_F(OrphanedStripeTest, HealthRecoversOnceEveryObjectIsDeletedAfterAnAbandonm
   EXPECT_TRUE(wait_until_redundant());
 }
 
+// A completion and the collection of a migration source's shards rely on those answers.
+TEST_F(OrphanedStripeTest, NoMemberReportsAShardThatItLacks) {
+  start_with_large_objects();
+  abandon_cell();
+  for (int index = 0; index < kObjectCount; ++index) delete_object(index);
+  ASSERT_TRUE(wait_until_redundant());
+  const ClusterMap map = fetch_map();
+  int lacking_count = 0;
+  for (const Bytes& name : tail_keys_) {
+    const Bytes key = make_tenant_key(tenant_, name);
+    const GroupId group = KeyLocation(key, map.groups.size()).get_group();
+    if (map.groups[group].abandonment_epoch == 0) continue;
+    for (const DiskId disk : map.groups[group].disks) {
+      for (const bool verify : {false, true}) {
+        const auto reply =
+            call_node(disk.node, ReadRecord{.key = key, .group_epoch = map.get_group_epoch(group), .verify = verify})
+                .value();
+        if (!reply.record.exists || disk.node == 1) continue;
+        EXPECT_FALSE(reply.shard.present);
+        ++lacking_count;
+      }
+    }
+  }
+  EXPECT_GT(lacking_count, 0);
+}
+
 TEST_F(OrphanedStripeTest, AnObjectWithAnUnreadableTailStripeKeepsTheHealthCritical) {
   start_with_large_objects();
   abandon_cell();

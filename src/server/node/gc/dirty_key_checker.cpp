@@ -94,8 +94,7 @@ bool DirtyKeyChecker::has_own_shards(std::uint8_t disk_index, const Bytes& key) 
   Membership* membership = node_.memberships.find_membership(node_.memberships.locate_key(key).get_group());
   if (membership == nullptr || membership->disk_index != disk_index) return true;
   const Result<Record> record = node_.records.get_record(membership->membership_interval, key);
-  return record.ok() && !node_.memberships.recheck_record(*membership, key, *record) &&
-         !membership->orphaned_keys.contains(key);
+  return record.ok() && !node_.memberships.recheck_record(*membership, key, *record);
 }
 
 // The node may have missed the end of an import.

@@ -409,7 +409,8 @@ bool MembershipTable::recheck_record(Membership& membership, const Bytes& key, c
 }
 
 void MembershipTable::check_record(Membership& membership, const Bytes& key, const Record& record) {
-  std::vector<std::uint32_t> stripes = find_missing_stripes(membership, key, record);
+  std::vector<std::uint32_t> stripes;
+  if (!membership.orphaned_keys.contains(key)) stripes = find_missing_stripes(membership, key, record);
   // A write is committed before its slowest shard is durable.
   if (!stripes.empty() && disks_.watch_pending_write(record.version) && !membership.missing.contains(key)) {
     stripes.clear();
@@ -518,7 +519,7 @@ std::vector<std::uint32_t> MembershipTable::find_missing_stripes(const Membershi
                                                                  const Record& record) {
   std::vector<std::uint32_t> stripes;
   const std::uint8_t shard_index = locate_key(key).get_shard_index(membership.slot);
-  if (!record.has_shard(shard_index) || membership.orphaned_keys.contains(key)) return stripes;
+  if (!record.has_shard(shard_index)) return stripes;
   for (ShardId id{key, record.version, 0, shard_index}; id.stripe < record.layout.get_stripe_count(); ++id.stripe) {
     if (!disks_.get_shards(membership.disk_index).contains_shard(id).value_or(false)) stripes.push_back(id.stripe);
   }

@@ -164,7 +164,7 @@ Status RecordService::read_record(const ReadRecord& request, const KeyLocation& 
   const Record& record = reply.record;
 
   const bool present =
-      request.verify || !membership.is_inventory_complete
+      request.verify || !membership.is_inventory_complete || membership.orphaned_keys.contains(request.key)
           ? node_.memberships.find_missing_stripes(membership, request.key, record).empty()
           : !membership.missing.contains(request.key) && !node_.disks.has_pending_write(record.version);
   IoNotice notice = request.notice;
