@@ -27,7 +27,7 @@ Between 0.6.0 and 0.7.0, these statements and checks became weaker, mostly after
 | `answered`: lack of CPU time is no excuse | Restored as a promise ([2662](2662-pages-that-contradicted-each-other.md)). Open in a large flood. | `KnownIssueOverloadScenario.EveryRequest*` |
 | The capacity is compared once it is steady, and `reservation` excuses a key with too few live nodes | The checker of 0.6.0 already used 10 s and three disks, so no check changed. A read with three disks down could be owed, which is open. | `KnownIssueZone.AKeyIsReadable*` |
 | The checkers' tolerances for traffic classes | New with the classes, so nothing was narrowed. They are no part of the promise. | |
-| The margins in `list.txt` | Open. Most are worse than in 0.7.0. | `list.txt` |
+| The margins in `list.txt` | Open. Most are worse than in 0.7.0. | [2762](2762-a-check-of-three-changed-tests.md) |
 | `volumes` excuses no stale read | Wrong, by the same proof. Without the excuse, 23 of seeds 1-200 fail. | |
 | `volumes` avoids no loss | Open. Without the longer `out_timeout`, seed 1145 is the only one of 1-2400 that loses a write, as before. | `KnownIssueAbandonedKey` |
 | `zones` waives no write | Restored earlier in this release. Seeds 1-100 pass. | [2594](2594-writes-waited-for-a-joining-members-copy.md) |
