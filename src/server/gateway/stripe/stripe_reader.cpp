@@ -67,19 +67,6 @@ Task<Result<Bytes>> StripeReader::read_admitted_slice(std::uint32_t stripe, Byte
                                                       std::unique_ptr<Ticket> ticket, ReadOrder::Position* position,
                                                       TimePoint deadline, bool is_first) {
   IoContext context{requester_.io_class, ticket.get(), deadline, requester_.context.preload};
-  // On congested disks, most ranges that would have to be decoded are refused before any I/O, which refunds them.
-  if (const Layout& layout = lookup_.record.layout;
-      is_first && stripe == 0 && !layout.is_small() && context.get_min_hedge_delay() > Duration::zero()) {
-    constexpr double kRefusedFraction = 0.93;
-    const ShardSpan span = layout.find_shards(stripe, slice);
-    const auto is_in_span = [&](const ShardHolder& holder) {
-      return holder.location.shard_index >= span.first && holder.location.shard_index < span.first + span.count;
-    };
-    if (span.count < layout.get_required_shard_count() &&
-        std::cmp_less(std::ranges::count_if(get_holders_from_lookup(), is_in_span), span.count) &&
-        pipeline_.runtime.get_random().draw_bool(kRefusedFraction))
-      co_return make_busy_status("the tenant is throttled: the disks have no time to decode the range", 10ms);
-  }
   const bool is_shared = stripe == 0 && slice.get_size() == lookup_.record.layout.get_stripe_size(0);
   const auto shared = is_shared ? std::exchange(first_stripe_, nullptr) : nullptr;
   if (shared) context.record_blocked();
