@@ -25,7 +25,7 @@ In the first table, it is part of the test, or an ordinary test beside it. The f
 | A lost index, real | The start reads 42 MB for 41 MB of shards | Under half of that with the index |
 | Flapping | Further epochs with three nodes | None with two |
 | A pause of the leader for 30 s | The repair is late | A pause of 10 s |
-| Repair onto a slow link | 7 s | 1 s |
+| Repair onto a slow link | 2-36 s in 40 seeds at 4 Mbit/s. The test has half of that rate. | 1 s |
 | 16,500 missed commits | A member scans | 100 commits |
 | A limit before the finalization | A window exceeds its bound | After the finalization |
 | A flood on a gateway's saturated link | A reserved tenant's reads fail | A fast link, or no flood |

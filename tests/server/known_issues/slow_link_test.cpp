@@ -35,16 +35,16 @@ TEST_F(KnownIssueSlowLink, ARepairAvoidsANodeBehindASlowLink) {
   config_.node_count = 16;
   config_.controller.out_timeout = 5s;
   start_cluster();
-  for (int index = 0; index < 40; ++index)
+  for (int index = 0; index < 100; ++index)
     expect_ok(try_put(std::to_string(index), std::nullopt, Layout::for_size(kStripeSize)));
   expect_whole();
   const auto measure_repair = [&](NodeId lost_node) {
     kill_node(lost_node);
     run_for(config_.controller.out_timeout + 1s);
-    return 1 + measure_seconds([&] { expect_ok(cluster_->wait_until_settled(2min)); });
+    return 1 + measure_seconds([&] { expect_ok(cluster_->wait_until_settled(10min)); });
   };
   const double normal_seconds = measure_repair(15);
-  cluster_->get_node_process(0).set_link_capacity({.bits_per_second = 4e6, .queue_length = 100});
+  cluster_->get_node_process(0).set_link_capacity({.bits_per_second = 2e6, .queue_length = 100});
   const double slow_seconds = measure_repair(14);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(slow_seconds, 2 * normal_seconds), "slow_seconds");
 }
