@@ -24,3 +24,5 @@ A gateway that starts while eight of nine nodes share its error has no evidence 
 
 ## Tests
 `WallClockTest.AnObjectSurvives*` and `RackClockTest.AnObjectSurvivesTwoRacks*` fail without the fix. The first of them was the expected failure. `.AGatewayThatStartsAloneAhead*` guards the second option. All run in the simulator.
+
+On real processes, a preloaded `clock_gettime` moved the wall clocks of the nodes, the gateway and the client back by three days during 100 PUTs. In one run each, a rule of one day then deleted all 100 before the fix, and none after it. They expired once the clocks were 49 hours ahead.

@@ -15,6 +15,11 @@ A gateway of 0.7.0 changes the rules without finishing their batch. The next cha
 
 Such an entry names the version of the tenant's write of the rules. A pass finishes it only under those rules, and a change only if it has just replaced them.
 
+## The first version missed a restore (restored-expiry-batch)
+The same check then showed the loss without 0.7.0. Snapshots from during a pass brought back its batch. The recovery disabled the rule, and the tenant's new rules finished the batch, which deleted 16 restored objects.
+I had taken the old release for the only way to revoke rules without finishing their batch. Every entry now names its rules, and is void once `is_configuration_in_effect` fails for them, which covers an abandonment too.
+`StalledPassTest.NothingFollowsRulesThatARecovery*` fails without that.
+
 ## What remains
 Before the finalization, the retry of a failed change does not wait for the deletes of a paused pass, like any change through 0.7.0.
 

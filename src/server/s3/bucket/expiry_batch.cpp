@@ -17,6 +17,7 @@ constexpr std::size_t kMaxKeyByteCount = 8 * kKiB;
 ExpiryBatch::ExpiryBatch(TenantStore& store, BucketCache& buckets, PartCollector& collector, ConfigurationId id,
                          const Record& rules)
     : store_(store), buckets_(buckets), collector_(collector), rules_version_(rules.get_rank().position.base) {
+  rules_key_ = make_configuration_key(id);
   id.kind = ConfigurationKind::kExpiryBatch;
   key_ = make_configuration_key(id);
 }
@@ -34,10 +35,9 @@ Task<Status> ExpiryBatch::claim_key() {
 Task<Status> ExpiryBatch::expire_entries(std::span<const KeyedRecord>& entries, AbortPrecondition check_rules) {
   std::vector<Entry> batch;
   std::size_t byte_count = 0;
-  const auto rules_version = store_.is_upgrade_finalized() ? std::nullopt : std::optional(rules_version_);
   for (const KeyedRecord& entry : entries) {
     if (batch.size() == kMaxConcurrentExpiryCount || byte_count > kMaxKeyByteCount) break;
-    batch.push_back({entry.key, entry.record.version, rules_version});
+    batch.push_back({entry.key, entry.record.version, rules_version_, store_.is_upgrade_finalized()});
     byte_count += entry.key.size();
   }
   Status status = co_await store_entries(batch, std::exchange(version_, std::nullopt).value());
@@ -57,6 +57,12 @@ Task<Status> ExpiryBatch::close_key() {
     if (!absl::IsAlreadyExists(status)) co_return status;
     if (status = co_await backoff.wait_for_retry(); !status.ok()) co_return status;
   }
+}
+
+// That request may have gone to a gateway of 0.7.0, or an abandonment or a restore may have lost it.
+bool ExpiryBatch::is_entry_void(const Entry& entry) const {
+  return (!entry.is_upgrade_finalized && entry.rules_version != rules_version_) ||
+         !is_configuration_in_effect(store_, rules_key_, {.version = entry.rules_version, .exists = true});
 }
 
 Task<Status> ExpiryBatch::store_entries(const std::vector<Entry>& entries, Version expected_version) {
@@ -83,7 +89,7 @@ Task<Result<Version>> ExpiryBatch::finish_stored_entries() {
       if (!status.ok()) co_return status;
       continue;
     }
-    if (entry.rules_version.value_or(rules_version_) != rules_version_) continue;
+    if (is_entry_void(entry)) continue;
     Result<Record> record = co_await store_.read_record(entry.key);
     if (!record.ok()) co_return record.status();
     if (record->version == entry.version) remaining.push_back({entry.key, std::move(*record)});

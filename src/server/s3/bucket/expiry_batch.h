@@ -31,11 +31,12 @@ class ExpiryBatch {
   struct Entry {
     Bytes key;
     Version version;
-
-    // Set before the finalization, when a gateway of 0.7.0 may replace the rules without finishing the batch. The entry
-    // is then void for a caller with any other rules.
-    std::optional<Version> rules_version;
+    Version rules_version;
+    bool is_upgrade_finalized = false;  // When it was stored.
   };
+
+  // Whether the tenant may have revoked the entry's rules by a request that did not finish the batch.
+  [[nodiscard]] bool is_entry_void(const Entry& entry) const;
 
   Task<Status> store_entries(const std::vector<Entry>& entries, Version expected_version);
 
@@ -48,6 +49,7 @@ class ExpiryBatch {
   BucketCache& buckets_;
   PartCollector& collector_;
   Bytes key_;
+  Bytes rules_key_;
   Version rules_version_;           // Of the tenant's write, which the cursors of passes do not change.
   std::optional<Version> version_;  // Of the key, while all its deletes are known to be finished.
 };

@@ -284,17 +284,33 @@ TEST(LifecycleRaceTest, NothingExpiresAfterTheResponseToAChangeOfTheRules) {
   }
 }
 
-// A pass before the finalization is stalled in its first deletes.
-class UnfinalizedLifecycleTest : public LifecycleTest {
+// Its pass is stalled in the first deletes.
+class StalledPassTest : public LifecycleTest {
  protected:
-  void SetUp() override {
+  void start_stalled_pass(bool is_finalized) {
     put_objects(2);
     put_rule("", kPastDate);
-    store.is_finalized = false;
+    store.is_finalized = is_finalized;
     store.get_delay = [](Step step, const Bytes&) { return step == Step::kDelete ? 5000ms : 1ms; };
     simulator.run_for(1s);
     store.get_delay = [](Step, const Bytes&) { return 1ms; };
   }
+};
+
+TEST_F(StalledPassTest, NothingFollowsRulesThatARecoveryHasDisabled) {
+  store.write_timeout = 1min;
+  start_stalled_pass(/*is_finalized=*/true);
+  restart_gateway(0);
+  simulator.run_for(store.write_timeout);
+  store.abandonment_epoch = store.get_write_epochs().current;
+  put_rule("<Prefix>unrelated</Prefix>", kPastDate);
+  simulator.run_for(1min);
+  EXPECT_EQ(count_keys("o"), 2);
+}
+
+class UnfinalizedLifecycleTest : public StalledPassTest {
+ protected:
+  void SetUp() override { start_stalled_pass(/*is_finalized=*/false); }
 };
 
 TEST_F(UnfinalizedLifecycleTest, NothingFollowsRulesThatAGatewayOfRelease7HasDeleted) {
