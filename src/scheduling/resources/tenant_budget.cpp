@@ -145,6 +145,11 @@ Task<Result<TenantBudget::Grant>> TenantBudget::acquire_grant(BudgetAccount acco
   if (queue == queues_.end()) queue = queues_.insert(queue, Queue{account});
   if (queue->waiters.empty()) queue->report_time = runtime_.now();
   queue->waiters.push_back(waiter);
+  const absl::Cleanup pass_turn = [&] {
+    if (!waiter.is_linked()) return;
+    waiter.unlink();
+    serve_waiters();
+  };
   const absl::Cleanup record_failure = [&] {
     if (!waiter.is_linked() || !is_new_request) return;
     Queue& own_queue = *std::ranges::find(queues_, account, &Queue::account);
@@ -173,6 +178,14 @@ TenantBudget::Waiter& TenantBudget::select_waiter(Queue& queue) const {
   return is_late ? queue.waiters.back() : oldest;
 }
 
+// A class keeps its turn until it has got as much as any other class of its tenant asks for.
+bool TenantBudget::is_turn_over(const Queue& queue) {
+  return std::ranges::none_of(queues_, [&](Queue& other) {
+    return &other != &queue && get_budget_tenant(other.account) == get_budget_tenant(queue.account) &&
+           select_waiter(other).amount > queue.turn_amount;
+  });
+}
+
 void TenantBudget::report_wait(Queue& queue) {
   const TimePoint now = runtime_.now();
   if (listener_)
@@ -181,6 +194,10 @@ void TenantBudget::report_wait(Queue& queue) {
 
 void TenantBudget::release_amount(BudgetAccount account, std::uint64_t amount) {
   set_held_amount(account, get_held_amount(account) - amount);
+  serve_waiters();
+}
+
+void TenantBudget::serve_waiters() {
   while (true) {
     std::erase_if(queues_, [](const Queue& queue) { return queue.waiters.empty(); });
     auto next = queues_.end();
@@ -197,8 +214,11 @@ void TenantBudget::release_amount(BudgetAccount account, std::uint64_t amount) {
     Waiter& waiter = select_waiter(*next);
     waiter.unlink();
     waiter.grant = make_grant(next_holder, waiter.amount);
+    next->turn_amount += waiter.amount;
     waiter.signal.notify();
     report_wait(*next);
+    if (!is_turn_over(*next)) continue;
+    next->turn_amount = 0;
     std::rotate(next, next + 1, queues_.end());
   }
 }

@@ -89,6 +89,7 @@ class TenantBudget {
     List<Waiter> waiters;
     TimePoint failure_time = TimePoint::min();  // When a new request last left without a grant.
     Duration failed_wait{};                     // How long it had waited.
+    std::uint64_t turn_amount = 0;              // What it has got since it became the last queue.
   };
 
   [[nodiscard]] std::uint64_t get_held_amount(BudgetAccount account) const;
@@ -107,7 +108,9 @@ class TenantBudget {
   std::optional<BudgetAccount> select_holder(BudgetAccount account, std::uint64_t amount, bool has_turn);
   Grant make_grant(BudgetAccount account, std::uint64_t amount);
   void release_amount(BudgetAccount account, std::uint64_t amount);
+  void serve_waiters();
   Waiter& select_waiter(Queue& queue) const;
+  [[nodiscard]] bool is_turn_over(const Queue& queue);
   void report_wait(Queue& queue);
 
   Runtime& runtime_;

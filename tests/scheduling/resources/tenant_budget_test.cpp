@@ -125,6 +125,36 @@ TEST_F(TenantBudgetTest, ALargeRequestGetsItsTurnBesideTheSmallOnesOfAnotherClas
   EXPECT_EQ(grants_[2].size(), 1);
 }
 
+TEST_F(TenantBudgetTest, SmallRequestsGetAsMuchInTheirTurnAsALargeOneOfAnotherClass) {
+  const auto acquire_amount = [&](std::uint8_t index, std::uint64_t amount) -> Task<> {
+    auto grant = co_await budget_.acquire_grant(make_budget_account(1, index), amount, process_.now() + 1h);
+    grants_[index].push_back(std::move(grant).value());
+  };
+  for (int count = 0; count < 20; ++count) tasks_.spawn(acquire_amount(1, 8));
+  for (int count = 0; count < 20; ++count) tasks_.spawn(acquire_amount(2, 1));
+  // The small requests end at once, and two of the large ones do.
+  std::size_t served_count = 0;
+  for (int step = 0; step < 20; ++step) {
+    if (step % 10 == 0) grants_[1].pop_front();
+    simulator_.run_for(1ms);
+    served_count += std::exchange(grants_[2], {}).size();
+  }
+  EXPECT_GE(served_count, 16);
+}
+
+TEST_F(TenantBudgetTest, AWaitThatExpiresPassesItsTurnOn) {
+  const auto acquire_amount = [&](std::uint8_t index, std::uint64_t amount, Duration timeout) -> Task<> {
+    auto grant = co_await budget_.acquire_grant(make_budget_account(1, index), amount, process_.now() + timeout);
+    if (grant.ok()) grants_[index].push_back(*std::move(grant));
+  };
+  tasks_.spawn(acquire_amount(1, 70, 1s));
+  tasks_.spawn(acquire_amount(1, 20, 1s));
+  tasks_.spawn(acquire_amount(2, 1, 10s));
+  EXPECT_TRUE(grants_[2].empty());
+  simulator_.run_for(2s);
+  EXPECT_EQ(grants_[2].size(), 1);
+}
+
 TEST_F(TenantBudgetTest, OptionalGrantsTakeAFifthAtMost) {
   while (TenantBudget::Grant grant = budget_.try_acquire_optional_grant(1, 1)) grants_[1].push_back(std::move(grant));
   EXPECT_EQ(budget_.get_used_amount(), 20);
