@@ -10,6 +10,9 @@ They now stop growing at 3 s. That costs 23 free lookups for each completion ins
 
 `UnseenManifestTest.*` now allows 4 s instead of the write's own delay, and fails without the fix for delays of 20, 40 and 59 s.
 
+The first version kept one queue, and counted a manifest's age by its checks. By reading, a thread then served a third as many completions before a backlog delayed the first checks, whose pending flags turn a 507 into 503.
+The later checks now have their own queue, and use the real age, so a backlog only makes them rarer. `CollectionTest.ABacklogOfManifestChecks*` fails with the first version.
+
 ## The attempt for a gateway that stops (076db3c7, reverted)
 The nodes offer the reminder only after 70 s, so the 507 can then last about 80 s (`KnownIssueUnseenManifest.*`). With a timeout of 5 s that test passes.
 But every reminder is then offered, and its taker removes it and keeps the last check only in memory. If the gateways restart before a write of 25 s commits, the parts wait for a sweep (`CollectionTest.PartsStopCountingIfAllGatewaysRestart*`). Each completion would also pay for listings.

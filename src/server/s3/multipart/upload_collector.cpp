@@ -103,7 +103,7 @@ void UploadCollector::watch_manifest(TenantId tenant, AffectedUpload upload) {
                 .upload_id = upload.id,
                 .state = {std::move(upload.object), upload.delay},
                 .flag_keys = std::move(upload.flag_keys),
-                .manifest_age = kFirstStepDelay},
+                .manifest_time = runtime_.now()},
                kFirstStepDelay);
 }
 
@@ -190,7 +190,8 @@ Task<> UploadCollector::run_queued_step(TenantId tenant, TenantQueue& queue, Ste
 }
 
 Task<Status> UploadCollector::run_step(TenantStore& store, Step& step) {
-  if (step.kind == StepKind::kManifestCheck) return check_manifest(store, step);
+  if (step.kind == StepKind::kManifestCheck || step.kind == StepKind::kManifestRecheck)
+    return check_manifest(store, step);
   if (step.kind == StepKind::kFlagRemoval) return remove_dirty_flags(store, step.flag_keys);
   return step.kind == StepKind::kCompletion ? finish_completion(store, step) : advance_collection(store, step);
 }
@@ -203,19 +204,18 @@ Task<Status> UploadCollector::finish_completion(TenantStore& store, const Step& 
 
 Task<Status> UploadCollector::check_manifest(TenantStore& store, Step& step) {
   const TenantId tenant = store.get_tenant();
+  const Duration age = runtime_.now() - step.manifest_time;
   const Result<Record> object = co_await store.read_record(make_object_key(step.state.object));
   if (!object.ok()) co_return object.status();
   if (object->exists && has_upload_id(*object, step.upload_id)) {
     // A reminder replaces the commit's flag, which would turn a full tenant's 507 into 503 until the last check.
-    if (step.manifest_age == kFirstStepDelay) {
+    if (std::exchange(step.kind, StepKind::kManifestRecheck) == StepKind::kManifestCheck) {
       DirtyFlagKeys reminder_keys;
       (co_await store_reminder(store, step.upload_id, step.state, kReminderTimeout, reminder_keys)).IgnoreError();
       schedule_flag_removal(tenant, step.upload_id, std::exchange(step.flag_keys, std::move(reminder_keys)));
     }
-    if (step.manifest_age < kMaxWriteDuration) {
-      const Duration interval = std::min(step.manifest_age, kMaxCheckInterval);
-      step.manifest_age += interval;
-      enqueue_step(tenant, step, interval);
+    if (age < kMaxWriteDuration) {
+      enqueue_step(tenant, step, std::min(age, kMaxCheckInterval));
     } else {
       schedule_flag_removal(tenant, step.upload_id, std::move(step.flag_keys));
     }

@@ -35,7 +35,7 @@ class UploadCollector {
 
  private:
   // A tenant has a queue for each kind, so that no backlog of one delays another.
-  enum class StepKind : std::uint8_t { kCount, kErasure, kManifestCheck, kFlagRemoval, kCompletion };
+  enum class StepKind : std::uint8_t { kCount, kErasure, kManifestCheck, kManifestRecheck, kFlagRemoval, kCompletion };
 
   using QueueId = std::pair<TenantId, StepKind>;
   using StepId = std::tuple<UniqueId, Duration, std::optional<Version>>;  // The upload, its delay, and the offer.
@@ -49,7 +49,7 @@ class UploadCollector {
     CollectionState state;                   // `delay` has passed since `phase` was seen.
     std::optional<Version> offered_version;  // If set, the entry or the only flag with this version has the state.
     DirtyFlagKeys flag_keys;
-    Duration manifest_age{};  // With `kManifestCheck`.
+    TimePoint manifest_time;  // Of the end of its commit, with `kManifestCheck` and `kManifestRecheck`.
     Duration retry_delay = 1s;
   };
 

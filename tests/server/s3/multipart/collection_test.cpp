@@ -152,6 +152,23 @@ TEST_F(CollectionTest, PartsStopCountingIfAllGatewaysRestartBeforeAVerySlowPlain
   EXPECT_EQ(sum_part_bytes(), 0);
 }
 
+// The lookups allow 40 checks a second, and these manifests ask for 100.
+TEST_F(CollectionTest, ABacklogOfManifestChecksDelaysNeitherAFirstCheckNorTheLastOnes) {
+  for (int index = 0; index < 300; ++index) {
+    const std::string other_upload = simulator.run_task(create_upload(fmt::format("/bucket/other-{}", index)));
+    const std::string etag = run_call({"PUT", get_part_target(other_upload, 1), "x"}).fields["etag"];
+    ASSERT_EQ(get_outcome({"POST", other_upload, make_completion_body({{1, etag}})}), "200");
+  }
+  simulator.run_for(2s);
+  store.get_delay = [](Step, const Bytes& key) { return key.starts_with("obucket/other") ? 200ms : 1ms; };
+  simulator.run_for(20s);
+  ASSERT_EQ(get_outcome(completion), "200");
+  simulator.run_for(1s);
+  EXPECT_EQ(count_keys("g?"), 0);
+  simulator.run_for(70s);
+  EXPECT_EQ(count_keys("g="), 0);
+}
+
 // The parts of a gateway that stops should count for only about 15 s.
 using KnownIssueUnseenManifest = CollectionTest;
 
