@@ -1,6 +1,7 @@
 #include "server/node/service/listing_queue.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "runtime/range_read.h"
 #include "runtime/storage_keys.h"
@@ -75,21 +76,44 @@ void ListingQueue::serve_listing(Listing listing, TimePoint now) {
   listing.responder.send_result(reply);
 }
 
-// With a delimiter, the listing may seek past the prefetched keys, and so come here again.
+// With a delimiter, the listing seeks past the prefetched keys. So this lists on from each miss to find the next one,
+// and discards those pages, since the node's groups may change between them.
 Task<> ListingQueue::prefetch_listing(Listing listing, Bytes begin) {
-  const ListRecords& request = listing.request;
-  co_await prefetch_range(
-      node_.runtime, node_.storage,
-      {RecordStore::make_listing_key(begin), RecordStore::make_listing_key(request.range.end), request.max_count + 1U});
+  ListRecords remainder = listing.request;
+  std::optional<Bytes> uncached_key = std::move(begin);
+  do {
+    listing.prefetched_key = remainder.range.begin = *std::exchange(uncached_key, std::nullopt);
+    co_await prefetch_first_keys(remainder);
+    if (remainder.range.delimiter.empty()) break;
+    node_.storage.run_nonblocking([&] {
+      const Result<ListRecords::Reply> reply = list_node_records(node_, remainder, &uncached_key);
+      if (reply.ok()) remainder.max_count -= static_cast<std::uint32_t>(reply->page.records.size());
+    });
+  } while (uncached_key > listing.prefetched_key && remainder.max_count > 0 &&
+           node_.runtime.now() < listing.arrival_time + kMaxWait);
+  enqueue_listing(std::move(listing));
+}
+
+Task<> ListingQueue::prefetch_first_keys(const ListRecords& request) {
+  const Bytes& begin = request.range.begin;
   std::vector<Bytes> keys;
   const auto add_key = [&](std::string_view key) {
     keys.emplace_back(key);
     return keys.size() < request.max_count && request.range.find_common_prefix(key).empty();
   };
-  node_.storage.run_nonblocking([&] { node_.records.scan_keys(begin, request.range.end, add_key).IgnoreError(); });
+  Status status;
+  const auto scan_keys = [&] {
+    keys.clear();
+    status = node_.records.scan_keys(begin, request.range.end, add_key);
+  };
+  node_.storage.run_nonblocking(scan_keys);
+  if (!status.ok()) {
+    co_await prefetch_range(node_.runtime, node_.storage,
+                            {RecordStore::make_listing_key(begin), RecordStore::make_listing_key(request.range.end),
+                             request.max_count + 1U});
+    node_.storage.run_nonblocking(scan_keys);
+  }
   co_await prefetch_records(node_, std::move(keys));
-  listing.prefetched_key = std::move(begin);
-  enqueue_listing(std::move(listing));
 }
 
 }  // namespace tierq

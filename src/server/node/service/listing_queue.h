@@ -36,6 +36,9 @@ class ListingQueue {
   void serve_listing(Listing listing, TimePoint now);
   Task<> prefetch_listing(Listing listing, Bytes begin);
 
+  // Up to the first key with a common prefix.
+  Task<> prefetch_first_keys(const ListRecords& request);
+
   NodeState node_;
   absl::flat_hash_map<TenantId, std::deque<Listing>> queues_;  // None is empty.
   std::deque<TenantId> turns_;                                 // The keys of `queues_`.

@@ -62,6 +62,23 @@ class EventLoopWorkTest : public ClusterFixture {
         .objects.size();
   }
 
+  // The reads of node 0 for a page of common prefixes, relative to those once the page is cached.
+  double measure_uncached_read_ratio() {
+    start_with_objects();
+    restart_uncached();
+    SimDisk& disk = cluster_->get_node_disk(0);
+    const auto count_reads = [&] {
+      const std::uint64_t start_count = disk.get_read_count();
+      const ListRange range{make_tenant_key(tenant_, "x"), make_tenant_key(tenant_, "y"), "/", sizeof(TenantId)};
+      const auto reply = call_node(0, ListRecords{fetch_map().epoch, range, kObjectCount}).value();
+      EXPECT_EQ(reply.page.records.size(), kObjectCount / 10);
+      return static_cast<double>(disk.get_read_count() - start_count);
+    };
+    disk.evict_cache();
+    const double uncached_count = count_reads();
+    return uncached_count / count_reads();
+  }
+
   // Sends `count` listings of all objects to node 0. Their results arrive in `listings_`.
   void start_listings(std::size_t count) {
     const ListRecords request{
@@ -168,6 +185,11 @@ TEST_F(EventLoopWorkTest, ListingsReadNoUncachedKey) {
   }
 }
 
+// A page that began anew after each miss would take reads in proportion to the square of its prefixes.
+TEST_F(EventLoopWorkTest, AnUncachedListingOfPrefixesTakesOnlyAFewTimesTheReadsOfACachedOne) {
+  EXPECT_LT(measure_uncached_read_ratio(), 10);
+}
+
 TEST_F(EventLoopWorkTest, AFloodOfListingsDelaysNoOtherRequestAndIsRefusedInTime) {
   config_.node_cores = 0.25;
   config_.scan_budget.reset();
@@ -190,6 +212,11 @@ TEST_F(EventLoopWorkTest, AFloodOfListingsDelaysNoOtherRequestAndIsRefusedInTime
 }
 
 using KnownIssueEventLoopWork = EventLoopWorkTest;
+
+TEST_F(KnownIssueEventLoopWork, AnUncachedListingReadsItsPrefixesOnlyOnce) {
+  const double read_ratio = measure_uncached_read_ratio();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(read_ratio, 2), "read_ratio");
+}
 
 TEST_F(KnownIssueEventLoopWork, ALookupThatVerifiesItsShardReadsNoUncachedEntry) {
   start_with_objects();
