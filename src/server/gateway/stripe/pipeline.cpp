@@ -123,9 +123,6 @@ Task<Result<Lookup>> Pipeline::run_first_round(const Bytes& key, LookupOptions o
   StartWindow::Slot slot(cpu.get_start_window());
   Result<Lookup> lookup = co_await look_up_record(maps, key, options);
   if (!lookup.ok()) co_return lookup;
-  if (lookup->record.is_confirmed && lookup->record.version.epoch >= maps.get_map().min_write_epoch)
-    std::ignore = const_cast<AcknowledgedWrites&>(acknowledged_writes)
-                      .try_add_write(key, lookup->record, lookup->group_epoch, runtime.now());
   slot.record_finish(lookup->cpu_delay);
   admission->record_lookup(lookup->duration);
   co_return lookup;

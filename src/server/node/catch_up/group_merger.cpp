@@ -178,11 +178,9 @@ std::size_t GroupMerger::Answers::count_opposing_sources(const Copies& copies, V
 Task<Status> GroupMerger::merge_group(MembershipPtr membership, MergeScope scope) {
   while (std::exchange(membership->is_merging, true)) co_await sleep_for(node_.runtime, kPollInterval);
   const Epoch start_epoch = node_.maps.get_map().epoch;
-  const bool was_synced = membership->is_synced();
   const std::uint32_t required_count = membership->required_merge_count;
   const Status status = co_await catch_up(*membership, scope);
   if (status.ok()) {
-    if (was_synced && membership->merged_epoch < membership->group_epoch) membership->lacks_holder = false;
     membership->merged_epoch = start_epoch;
     membership->served_merge_count = required_count;
   }
@@ -449,14 +447,6 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
   if (own_state != MemberState::kSynced && sources.may_have_earlier_quorum())
     co_return absl::UnavailableError("earlier processes of the members may still serve reads");
   result.is_partial = is_short || sources.get_source_count() + joining_nodes.size() + lost_nodes.size() < kGroupSize;
-  result.may_lack_holder =
-      own_state != MemberState::kSynced && !sources.has_synced_holder() &&
-      std::ranges::any_of(group.disks, [&](DiskId disk) {
-        return disk.node != node_.config.id && !map.nodes[disk.node].up && !map.nodes[disk.node].is_declared_lost;
-      });
-  if (own_state == MemberState::kSynced && membership.lacks_holder && !up_nodes.empty())
-    co_return absl::UnavailableError("a member that may have later writes has not answered");
-  if (own_state == MemberState::kRestarted) membership.lacks_holder = sources.get_silent_count() > 0;
   finish_answers(membership, result);
   co_return result;
 }
@@ -680,10 +670,6 @@ Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& mem
   for (const auto& [key, candidate] : candidates) {
     const Record& highest = *find_newest(candidate.copies);
     const bool is_deleted = answers.is_deleted(candidate.copies);
-    // Seven members had a confirmed record. No member copies it meanwhile, so the evidence lasts.
-    if (answers.may_lack_holder && !is_deleted && highest.is_confirmed &&
-        answers.count_lacking_sources(candidate.copies, highest).current > kMaxFaultCount)
-      return absl::UnavailableError("most members were rolled back, and one that is down may have later writes");
     const Result<const Record*> selected =
         is_deleted ? &highest : select_record(membership, answers, key, candidate.copies);
     if (!selected.ok()) return selected.status();

@@ -65,7 +65,6 @@ class GroupMerger {
     std::optional<std::size_t> first_represented_index;  // The later `replies` are for the slots of joining members.
     bool has_stopped_early = false;                      // The merge has not waited for every responsive member.
     std::vector<NodeId> joining_voters;                  // The other joining members that have given a last vote.
-    bool may_lack_holder = false;  // All sources may have been rolled back, and a member that is down may return.
     TimePoint start_time;
     Epoch settled_epoch = 0;
     // From before the requests were sent: only then does the absence of a record mean that it was collected.

@@ -75,7 +75,6 @@ struct Membership {
   MemberState state = MemberState::kJoining;
   TimePoint start_time;            // Of this membership interval, or of the process if that is later.
   TimePoint quorum_time = kNever;  // Since when a read quorum has answered this member's merges.
-  bool lacks_holder = false;       // The member has caught up without a source that was certain to have every record.
   bool needs_merge = false;
   bool is_merging = false;
   std::size_t requested_merge_count = 0;  // Merges for `needs_merge` that have not finished.

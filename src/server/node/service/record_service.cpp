@@ -153,8 +153,6 @@ Status RecordService::read_record(const ReadRecord& request, const KeyLocation& 
   const Result<Membership*> voter = find_voter(location.get_group(), request.group_epoch);
   if (!voter.ok()) return request.accepts_joining ? read_joining_record(request, reply) : voter.status();
   const Membership& membership = **voter;
-  if (membership.lacks_holder && membership.merged_epoch < membership.group_epoch)
-    return absl::UnavailableError("the member has not merged the records of a returning member yet");
   if (cached_record != nullptr) {
     reply.record = *cached_record;
   } else if (Result<Record> stored = node_.records.get_record(membership.membership_interval, request.key);

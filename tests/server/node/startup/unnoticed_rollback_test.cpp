@@ -691,58 +691,6 @@ TEST_F(KnownIssueRollbackEvidence, SnapshotsOfDifferentAgesWaitForTheSilentHolde
   expect_stale_read(read_value());
 }
 
-TEST_F(KnownIssueRollbackEvidence, SnapshotsOfDifferentAgesInOneGroupWaitForTheSilentHolders) {
-  start_and_save_snapshots();
-  write_value("evidence");
-  run_for(2ms);
-  cluster_->save_disk_snapshot(snapshot_nodes_[0]);
-  write_value("new");
-  stop_members_and_writer();
-  start_snapshots();
-  EXPECT_EQ(read_value(), kUnavailable);
-  start_current_volumes();
-  EXPECT_EQ(read_value(), "new");
-}
-
-TEST_F(UnnoticedRollbackTest, AReturningMemberThatItsPeersCannotReachStopsNoRead) {
-  start_and_save_snapshots({8});
-  stop_members_and_writer();
-  for (const NodeId node : snapshot_nodes_) restart_node(node);
-  run_for(15s);
-  ASSERT_EQ(read_value(), "old");
-  std::vector<SimProcess*> peers;
-  for (const NodeId node : snapshot_nodes_) peers.push_back(&cluster_->get_node_process(node));
-  cluster_->get_simulator().get_network().add_partition({&cluster_->get_node_process(current_nodes_[0])}, peers);
-  start_current_volumes();
-  for (int count = 0; count < 15; ++count) {
-    run_for(1s);
-    EXPECT_EQ(read_value(1, 2s), "old") << count;
-  }
-}
-
-TEST_F(UnnoticedRollbackTest, ARestartOfThreeMembersDelaysNoReader) {
-  start_and_save_snapshots();
-  for (int count = 0; count < 3000; ++count) ASSERT_EQ(read_value(), "old");
-  for (std::size_t index = 0; index < 3; ++index) restart_node(snapshot_nodes_[index]);
-  Duration max_duration{};
-  for (int count = 0; count < 500; ++count) {
-    const TimePoint start_time = cluster_->get_simulator().now();
-    ASSERT_EQ(read_value(), "old");
-    max_duration = std::max(max_duration, cluster_->get_simulator().now() - start_time);
-  }
-  std::printf("slowest read: %f s\n", to_seconds(max_duration));
-}
-
-TEST_F(UnnoticedRollbackTest, AReaderDoesNotUndoARestoreLongAfterTheWrite) {
-  start_and_save_snapshots({});
-  write_value("new");
-  run_for(1min);
-  ASSERT_EQ(read_value(), "new");
-  stop_members_and_writer();
-  start_snapshots();
-  EXPECT_EQ(read_value(0), "old");
-}
-
 // A node returns with the record of an acknowledged write, and erases it.
 using KnownIssueErasedRecord = UnnoticedRollbackTest;
 
