@@ -6,7 +6,7 @@ import signal
 import time
 import unittest
 
-from harness import PROGRAM, TmpfsTest, expect_failure, require_condition, run_program, wait_until
+from harness import PROGRAM, TmpfsTest, require_condition, run_program, wait_until
 
 
 def needs_recovery(cluster):
