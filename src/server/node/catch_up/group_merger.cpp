@@ -447,6 +447,9 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
   if (own_state != MemberState::kSynced && sources.may_have_earlier_quorum())
     co_return absl::UnavailableError("earlier processes of the members may still serve reads");
   result.is_partial = is_short || sources.get_source_count() + joining_nodes.size() + lost_nodes.size() < kGroupSize;
+  result.may_lack_holder = !sources.has_synced_holder() && std::ranges::any_of(group.disks, [&](DiskId disk) {
+    return disk.node != node_.config.id && !map.nodes[disk.node].up && !map.nodes[disk.node].is_declared_lost;
+  });
   finish_answers(membership, result);
   co_return result;
 }
@@ -616,6 +619,26 @@ Result<const Record*> GroupMerger::select_record(const Membership& membership, A
   return &kAbsent;
 }
 
+// Seven members had a confirmed record. No member copies it while this fails, so the evidence lasts. An operator has
+// accepted the loss of the writes before an abandonment or a restore.
+Status GroupMerger::check_rollback_evidence(const Membership& membership, const Answers& answers,
+                                            const Copies& copies) {
+  if (!answers.may_lack_holder || membership.is_synced()) return absl::OkStatus();
+  const GroupId group = membership.membership_interval.group;
+  const Record& newest = *find_newest(copies);
+  const Epoch min_epoch = std::max(answers.tombstone_epoch, node_.maps.get_map().groups[group].abandonment_epoch);
+  if (!newest.is_confirmed || newest.version.epoch < min_epoch ||
+      answers.count_lacking_sources(copies, newest).current <= kMaxFaultCount)
+    return absl::OkStatus();
+  if (disputed_groups_.insert(group).second) {
+    node_.runtime.get_logger().warn(
+        "most volumes of group {} are snapshots, so it waits for its members that are down: start them, or run `tierq "
+        "node declare-lost`",
+        group);
+  }
+  return absl::UnavailableError("a member that is down may have later writes than the others");
+}
+
 // A commit that is still in progress looks the same for a moment.
 void GroupMerger::handle_abandoned_record(GroupId group, std::string_view key, Version version, TimePoint merge_time) {
   const auto [entry, is_new] = abandon_times_.try_emplace(version, node_.runtime.now());
@@ -670,6 +693,7 @@ Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& mem
   for (const auto& [key, candidate] : candidates) {
     const Record& highest = *find_newest(candidate.copies);
     const bool is_deleted = answers.is_deleted(candidate.copies);
+    if (Status status = check_rollback_evidence(membership, answers, candidate.copies); !status.ok()) return status;
     const Result<const Record*> selected =
         is_deleted ? &highest : select_record(membership, answers, key, candidate.copies);
     if (!selected.ok()) return selected.status();

@@ -65,6 +65,7 @@ class GroupMerger {
     std::optional<std::size_t> first_represented_index;  // The later `replies` are for the slots of joining members.
     bool has_stopped_early = false;                      // The merge has not waited for every responsive member.
     std::vector<NodeId> joining_voters;                  // The other joining members that have given a last vote.
+    bool may_lack_holder = false;  // All sources may have been rolled back, and a member that is down may return.
     TimePoint start_time;
     Epoch settled_epoch = 0;
     // From before the requests were sent: only then does the absence of a record mean that it was collected.
@@ -93,6 +94,9 @@ class GroupMerger {
 
     [[nodiscard]] bool has_equal_digests() const { return std::ranges::all_of(replies, &MergeReply::has_equal_digest); }
   };
+
+  // Fails if `copies` show that most sources were rolled back, so that a member which is down may have later writes.
+  Status check_rollback_evidence(const Membership& membership, const Answers& answers, const Copies& copies);
 
   // The copies of one key.
   struct Candidate;

@@ -398,6 +398,29 @@ TEST_F(UnnoticedRollbackTest, AnUnconfirmedDeleteSurvivesOnLateMembers) {
   EXPECT_EQ(read_value(), kDeleted);
 }
 
+// One snapshot has a confirmed record of the group that the other six lack. The parameter is whether the holders
+// return.
+class LaterSnapshotTest : public UnnoticedRollbackTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(, LaterSnapshotTest, testing::Bool());
+
+TEST_P(LaterSnapshotTest, TheGroupWaitsUntilItsSilentHoldersReturnOrAreDeclaredLost) {
+  config_.node_count = kGroupSize + 2;
+  start_and_save_snapshots();
+  write_value("evidence");
+  run_for(2ms);
+  cluster_->save_disk_snapshot(snapshot_nodes_[0]);
+  write_value("new");
+  stop_members_and_writer();
+  start_snapshots();
+  run_for(30s);
+  EXPECT_EQ(read_value(), kUnavailable);
+  for (const NodeId node : current_nodes_)
+    GetParam() ? restart_node(node)
+               : expect_ok(run_task(cluster_->get_admin().change_node(node, NodeAction::kDeclareLost)));
+  run_for(10s);
+  EXPECT_EQ(read_value(), GetParam() ? "new" : "evidence");
+}
+
 // The holders return after they have been replaced.
 class FormerHolderTest : public UnnoticedRollbackTest {
  protected:
@@ -679,7 +702,8 @@ TEST_F(KnownIssueRollbackEvidence, MembersWithOnlyAShardOfTheWritePreventAStaleR
   expect_stale_read(read_value());
 }
 
-// One snapshot has a confirmed record that the other six lack, which shows that most of those were rolled back.
+// One snapshot has a confirmed record of another group that the other six lack, which shows that most of those were
+// rolled back.
 TEST_F(KnownIssueRollbackEvidence, SnapshotsOfDifferentAgesWaitForTheSilentHolders) {
   start_and_save_snapshots();
   write_value("evidence", "other");
