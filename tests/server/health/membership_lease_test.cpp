@@ -137,8 +137,7 @@ TEST_F(KnownIssueFrozenMembers, FrozenClocksOfTheGatewayAndItsNodesCauseNoStaleR
   change_old_nodes(NodeAction::kDeclareLost);
   ASSERT_TRUE(wait_until_key_deleted());
   for (SimProcess* process : processes) process->resume();
-  const Status status = read_on_old_side();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
+  EXPECT_FALSE(read_on_old_side().ok());
 }
 
 TEST_F(MembershipLeaseTest, AGatewayWithARunningClockNoticesFrozenMembers) {
