@@ -13,16 +13,6 @@ constexpr Duration kRetryDelay = 250ms;
 
 }  // namespace
 
-Task<bool> confirm_lease(MapClient& maps, TimePoint deadline) {
-  rpc::Peer* leader = maps.get_controller_link().get_peer();
-  if (leader == nullptr) co_return false;
-  const TimePoint send_time = maps.get_client().get_runtime().now();
-  const auto reply = co_await rpc::call(*leader, control::RenewLease{}, std::min(deadline, send_time + kRetryDelay));
-  if (!reply.ok() || maps.get_map().epoch < reply->epoch) co_return false;
-  maps.extend_lease(send_time + kLeaseDuration);
-  co_return true;
-}
-
 LeaseRenewer::LeaseRenewer(MapClient& maps)
     : maps_(maps), runtime_(maps.get_client().get_runtime()), leader_signal_(runtime_), map_signal_(runtime_) {
   maps.require_own_lease();

@@ -16,9 +16,6 @@ struct RenewLease {
 
 }  // namespace control
 
-// Whether the leader has renewed the lease of `maps` since this call began. No stopped clock can then have extended it.
-Task<bool> confirm_lease(MapClient& maps, TimePoint deadline);
-
 // Keeps a gateway's membership lease. While that lasts, no node that is up in the gateway's map is given up. So the
 // nodes' own leases cause no stale read if their clocks have been stopped. See spec/membership_lease.pml.
 class LeaseRenewer {

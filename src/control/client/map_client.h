@@ -79,7 +79,6 @@ class MapClient {
 
   // From now on, the leases of nodes count only while this process has one too. See `LeaseRenewer`.
   void require_own_lease() { requires_own_lease_ = true; }
-  [[nodiscard]] bool requires_own_lease() const { return requires_own_lease_; }
   [[nodiscard]] bool trusts_leases() const { return !requires_own_lease_ || !lacks_lease(client_.get_runtime().now()); }
 
   // Whether the lease of `node` counts for a read that has started, and that has the group epoch of the current map.

@@ -5,7 +5,6 @@
 #include <cmath>
 #include <map>
 
-#include "control/client/lease_renewer.h"
 #include "control/client/read_barrier.h"
 #include "control/placement/topology.h"
 #include "net/rpc/call.h"
@@ -194,7 +193,6 @@ Task<Result<RecordPage>> list_once(MapClient& maps, const ListRange& range, std:
     if (!status.ok() && is_partial == nullptr) co_return status;
     if (!status.ok()) *is_partial = true;
   }
-  const bool is_lease_confirmed = !maps.requires_own_lease() || co_await confirm_lease(maps, deadline);
   const ClusterMap& map = maps.get_map();
   Runtime& runtime = maps.get_client().get_runtime();
   const ListRecords request{map.epoch, range, estimate_node_key_count(map, range, max_count), is_quorum_only};
@@ -221,7 +219,7 @@ Task<Result<RecordPage>> list_once(MapClient& maps, const ListRange& range, std:
       if (!outcome->result.ok()) continue;
       queue_wait = std::max(queue_wait, outcome->result->queue_wait);
       maps.record_node_time(static_cast<NodeId>(outcome->tag), outcome->result->node_time);
-      outcome->result->lacks_lease |= !is_lease_confirmed || !maps.trusts_lease(static_cast<NodeId>(outcome->tag));
+      outcome->result->lacks_lease |= !maps.trusts_lease(static_cast<NodeId>(outcome->tag));
       replies[outcome->tag] = std::move(*outcome->result);
     } else if (has_quorum_everywhere(map, replies) && (!is_quorum_only || have_all_voted(map, replies))) {
       co_return co_await confirm_page(maps, merge_replies(replies, range, max_count), range, deadline);

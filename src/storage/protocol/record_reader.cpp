@@ -4,7 +4,6 @@
 
 #include <bitset>
 
-#include "control/client/lease_renewer.h"
 #include "control/client/read_barrier.h"
 #include "net/rpc/call.h"
 #include "storage/protocol/abandoned_write.h"
@@ -36,8 +35,7 @@ Task<Status> send_probe(rpc::Peer& peer) {
 // One attempt to read a record, in one group epoch. Members are identified by shard index.
 class LookupRound {
  public:
-  LookupRound(MapClient& maps, const Bytes& key, const LookupOptions& options, std::optional<Version> claim,
-              bool is_lease_confirmed)
+  LookupRound(MapClient& maps, const Bytes& key, const LookupOptions& options, std::optional<Version> claim)
       : maps_(maps),
         runtime_(maps.get_client().get_runtime()),
         options_(options),
@@ -54,7 +52,6 @@ class LookupRound {
                  .accepts_joining = options.goal == LookupGoal::kFence},
         highest_claim_(options.known_version),
         last_voters_(find_last_voters(maps.get_map(), location_)),
-        is_lease_confirmed_(is_lease_confirmed),
         signal_(runtime_),
         calls_(maps.get_client(), *this) {}
 
@@ -319,7 +316,7 @@ class LookupRound {
     asked_.set(index);
     nodes_[index] = node;
     send_times_[index] = runtime_.get_recent_time();
-    trusted_[index] = is_lease_confirmed_ && maps_.trusts_lease(node);
+    trusted_[index] = maps_.trusts_lease(node);
     request_.notice = index < options_.notified_count ? options_.notice : IoNotice{};
     calls_.start_call(index, maps_.get_node_peer(node), request_);
     return !maps_.get_map().groups[location_.get_group(maps_.get_map())].has_backfill(location_.get_slot(index));
@@ -372,7 +369,7 @@ class LookupRound {
 
   [[nodiscard]] std::size_t get_initial_count() const {
     if (request_.verify || request_.fence) return kGroupSize;
-    return is_lease_confirmed_ && maps_.trusts_leases() ? kReadQuorum : kCommitQuorum;
+    return maps_.trusts_leases() ? kReadQuorum : kCommitQuorum;
   }
 
   // Whether the lookup is for a stripe, and has not asked the members beyond its quorum for their disks' waits yet.
@@ -540,23 +537,15 @@ class LookupRound {
   std::optional<std::size_t> confirmed_index_;
   std::bitset<kGroupSize> last_voters_;
   std::optional<Rank> joining_rank_;  // The lowest among the records of the joining members that have set the fence.
-  bool is_lease_confirmed_;
   Signal signal_;
   rpc::CallScope<ReadRecord, LookupRound> calls_;
 };
-
-std::size_t count_usable_members(MapClient& maps, const Bytes& key) {
-  const ClusterMap& map = maps.get_map();
-  return std::ranges::count_if(map.groups[KeyLocation(key, map.groups.size()).get_group()].disks,
-                               [&](DiskId disk) { return check_disk_usable(maps, disk); });
-}
 
 Task<Result<Lookup>> run_lookup(MapClient& maps, const Bytes& key, LookupOptions options,
                                 std::optional<Version> claim) {
   Runtime& runtime = maps.get_client().get_runtime();
   Backoff backoff(runtime, options.deadline);
   maps.get_retry_budget().record_operation();
-  bool has_failed = false;
   for (Duration timeout = kAttemptTimeout;;) {
     if (ReadBarrier* barrier = maps.get_read_barrier()) {
       const GroupId group = KeyLocation(key, maps.get_map().groups.size()).get_group();
@@ -566,11 +555,7 @@ Task<Result<Lookup>> run_lookup(MapClient& maps, const Bytes& key, LookupOptions
         continue;
       }
     }
-    bool is_lease_confirmed = !maps.requires_own_lease();
-    if (!is_lease_confirmed && (has_failed || count_usable_members(maps, key) < kCommitQuorum))
-      is_lease_confirmed = co_await confirm_lease(maps, options.deadline);
-    has_failed = true;
-    LookupRound round(maps, key, options, claim, is_lease_confirmed);
+    LookupRound round(maps, key, options, claim);
     Result<Lookup> lookup = co_await round.run_round(timeout);
     if (!lookup.ok() && round.has_timed_out()) timeout = maps.get_retry_budget().get_next_timeout(timeout);
     // The members have chosen different versions, so the highest needs a second round.

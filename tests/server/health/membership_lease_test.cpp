@@ -137,7 +137,8 @@ TEST_F(KnownIssueFrozenMembers, FrozenClocksOfTheGatewayAndItsNodesCauseNoStaleR
   change_old_nodes(NodeAction::kDeclareLost);
   ASSERT_TRUE(wait_until_key_deleted());
   for (SimProcess* process : processes) process->resume();
-  EXPECT_FALSE(read_on_old_side().ok());
+  const Status status = read_on_old_side();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
 }
 
 TEST_F(MembershipLeaseTest, AGatewayWithARunningClockNoticesFrozenMembers) {
