@@ -374,8 +374,6 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
                  .settled_epoch = node_.get_settled_epoch(),
                  .tombstone_epoch = node_.maps.get_map().tombstone_epoch,
                  .purge_epoch = purger_.get_purge_epoch()};
-  if (const Group& own_group = node_.maps.get_map().groups[request.group]; own_group.abandonment_epoch != 0)
-    result.purge_epoch = std::min(result.purge_epoch, own_group.abandoned_tombstone_epoch);
   SourceCount& sources = result.sources;
   result.add_member(own_state, voted_epochs_.get_epochs(request.group, own_state), node_.maps.has_leased_predecessor());
 

@@ -147,7 +147,8 @@ Task<Result<TailStripeCollector::WriteState>> TailStripeCollector::find_write_st
   // An import can restore a head that an abandonment has lost: for a while, or for as long as its predecessor exists.
   const ClusterMap& map = node_.maps.get_map();
   const Epoch abandonment_epoch = map.groups[node_.memberships.locate_key(segment.key).get_group()].abandonment_epoch;
-  if (version.epoch < abandonment_epoch) co_return WriteState::kPending;
+  if (version.epoch < abandonment_epoch && (lookup->record.exists || map.tombstone_epoch <= abandonment_epoch))
+    co_return WriteState::kPending;
   if (version.epoch < lookup->settled_epoch) co_return WriteState::kExpired;
   const Bytes marker_key = make_discard_marker_key(segment.key, version);
   Record marker;

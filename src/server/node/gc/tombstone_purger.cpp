@@ -20,9 +20,7 @@ void TombstonePurger::adopt_purge_epoch(Epoch purge_epoch, Epoch tombstone_epoch
 }
 
 Task<Status> TombstonePurger::purge_tombstones(Membership& membership) {
-  const Group& group = node_.maps.get_map().groups[membership.membership_interval.group];
-  const Epoch purge_epoch =
-      group.abandonment_epoch != 0 ? std::min(get_purge_epoch(), group.abandoned_tombstone_epoch) : get_purge_epoch();
+  const Epoch purge_epoch = get_purge_epoch();
   if (membership.purged_epoch >= purge_epoch) co_return absl::OkStatus();
   for (std::optional<Bytes> cursor = Bytes(); cursor;) {
     co_await prefetch_records(

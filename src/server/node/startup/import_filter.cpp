@@ -79,7 +79,8 @@ bool is_missing_record(const ClusterMap& map, std::string_view key, const Record
 bool has_abandoned_keys(const ClusterMap& map, Storage& volume, RecordStore& records,
                         MembershipInterval membership_interval) {
   const Group& group = map.groups[membership_interval.group];
-  if (group.abandonment_epoch <= membership_interval.join_epoch) return false;
+  if (group.abandonment_epoch <= membership_interval.join_epoch || group.abandonment_epoch < map.tombstone_epoch)
+    return false;
   // The voted epochs are those of the last membership interval that has caught up.
   const Result<std::optional<Epoch>> marker = records.find_sync_marker(membership_interval.group);
   const VotedEpochs voted = load_voted_epochs(volume, records.get_layout(), membership_interval.group);
@@ -91,6 +92,7 @@ bool is_abandoned_key(const ClusterMap& map, const KeyedRecord& entry, const Loo
   const Epoch abandonment_epoch = map.groups[KeyLocation(entry.key, map.groups.size()).get_group()].abandonment_epoch;
   // A tombstone keeps out the key of a volume that is imported later.
   return lookup.record.version == Version{} && entry.record.version.epoch < abandonment_epoch &&
+         map.tombstone_epoch <= abandonment_epoch &&
          get_import_stage(entry.key, entry.record) <= ImportStage::kIndependent;
 }
 

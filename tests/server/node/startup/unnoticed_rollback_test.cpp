@@ -292,7 +292,8 @@ TEST_F(KnownIssueAbandonedKey, IsImportedAfterTheWriteTimeout) {
   lose_other_volumes();
   run_for(5min);
   campaign::OperatorMistakes(*cluster_).import_volume(cluster_->get_node_disk(holder_), {.is_latest = true}).value();
-  EXPECT_EQ(read_value(), "old");
+  const Bytes value = read_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "old"), "old");
 }
 
 TEST_F(AbandonedKeyTest, IsNotImportedFromAVolumeThatMissedItsDeletion) {
