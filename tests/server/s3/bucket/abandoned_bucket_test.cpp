@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "server/s3/bucket/orphaned_objects.h"
 #include "server/s3/cluster_service_fixture.h"
 #include "storage/campaign/operator_mistakes.h"
 
@@ -242,6 +243,51 @@ TEST_F(AbandonedBucketTest, AnImportDeletesNoBucketThatWasCreatedAgainAfterARoll
   ASSERT_TRUE(campaign::OperatorMistakes(*cluster_).import_volumes({volume}).ok());
   run_for(1s);
   EXPECT_EQ(get_outcome({"PUT", "/bucket/key", "data"}), "200");
+}
+
+class LateImportTest : public AbandonedBucketTest {
+ protected:
+  LateImportTest() {
+    node_count_ = 26;
+    config_.controller.scatter_width = 12;
+    config_.controller.write_timeout = 20s;
+    config_.node.sweep_interval = 5s;
+  }
+};
+
+// One of two cells is lost. Some buckets are in the other, and have lost their only object.
+TEST_F(LateImportTest, RevivesNoObjectOfABucketThatWasDeletedSince) {
+  Simulator& simulator = cluster_->get_simulator();
+  std::vector<std::string> paths;
+  for (int index = 0; index < 16; ++index) {
+    paths.push_back("/bucket" + std::to_string(index));
+    ASSERT_EQ(get_outcome({"PUT", paths.back()}), "200");
+    ASSERT_EQ(get_outcome({"PUT", paths.back() + "/key", "data"}), "200");
+  }
+  run_for(90s);
+  const ClusterMap map = simulator.run_task(cluster_->get_admin().fetch_map()).value();
+  std::vector<SimDisk> volumes;
+  for (NodeId node = 0; node < cluster_->get_node_count(); ++node) {
+    if (map.nodes[node].cell != 0) continue;
+    volumes.push_back(cluster_->get_node_disk(node));
+    ASSERT_TRUE(cluster_->restart_process(cluster_->get_node_process(node), RestartDisk::kEmpty).ok());
+  }
+  run_for(30s);
+  std::vector<GroupId> ids;
+  const auto groups = simulator.run_task(cluster_->get_admin().list_lost_groups());
+  for (const LostGroup& group : groups.value()) ids.push_back(group.id);
+  ASSERT_TRUE(simulator.run_task(cluster_->get_admin().abandon_groups(ids)).ok());
+  run_for(20s);
+  std::erase_if(paths, [&](const std::string& path) { return get_outcome({"DELETE", path}) != "204"; });
+  ASSERT_FALSE(paths.empty());
+  run_for(3min);
+  ObjectService& objects = cluster_->get_gateway(0).get_objects();
+  TenantStore store(cluster_->get_gateway_process(0), objects, tenant_.id);
+  ASSERT_TRUE(simulator.run_task(collect_deleted_buckets(store, objects.get_write_epochs().settled)).ok());
+  run_for(2min);
+  for (const std::string& path : paths) ASSERT_EQ(get_outcome({"PUT", path}), "200");
+  campaign::OperatorMistakes(*cluster_).import_volumes(volumes, {.is_latest = true}).IgnoreError();
+  for (const std::string& path : paths) EXPECT_EQ(get_outcome({"GET", path + "/key"}), "NoSuchKey");
 }
 
 using KnownIssueRestoredBucket = AbandonedBucketTest;
