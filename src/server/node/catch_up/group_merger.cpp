@@ -447,9 +447,6 @@ Task<Result<GroupMerger::Answers>> GroupMerger::ask_members(Membership& membersh
   if (own_state != MemberState::kSynced && sources.may_have_earlier_quorum())
     co_return absl::UnavailableError("earlier processes of the members may still serve reads");
   result.is_partial = is_short || sources.get_source_count() + joining_nodes.size() + lost_nodes.size() < kGroupSize;
-  result.may_lack_holder = !sources.has_synced_holder() && std::ranges::any_of(group.disks, [&](DiskId disk) {
-    return disk.node != node_.config.id && !map.nodes[disk.node].up && !map.nodes[disk.node].is_declared_lost;
-  });
   finish_answers(membership, result);
   co_return result;
 }
@@ -464,6 +461,11 @@ void GroupMerger::finish_answers(const Membership& membership, Answers& answers)
   if (membership.state != MemberState::kJoining)
     answers.voted_epochs.push_back(voted_epochs_.get_epochs(group, membership.state));
   append_voted_epochs(answers.replies, answers.voted_epochs);
+  const ClusterMap& map = node_.maps.get_map();
+  const auto may_return = [&](DiskId disk) {
+    return disk.node != node_.config.id && !map.nodes[disk.node].up && !map.nodes[disk.node].is_declared_lost;
+  };
+  answers.may_lack_holder = !sources.has_synced_holder() && std::ranges::any_of(map.groups[group].disks, may_return);
   if (sources.get_count(MemberState::kSynced) < kGroupSize) answers.settled_epoch = 0;
 }
 
@@ -586,6 +588,7 @@ Result<const Record*> GroupMerger::select_record(const Membership& membership, A
         membership.has_set_fence && node_.fences.get_fence(map, Bytes(key), *highest) > highest->version;
     return is_fenced ? &kAbsent : highest;
   }
+  if (Status status = check_rollback_evidence(membership, answers, copies); !status.ok()) return status;
   if (count_voting_holders(copies, highest->version) > kMaxFaultCount) return highest;
   const Result<Version> own_version = node_.records.get_latest_version(membership.membership_interval, key);
   if (!own_version.ok()) return own_version.status();
@@ -693,7 +696,6 @@ Status GroupMerger::stage_merge(RecordStore::Batch& batch, const Membership& mem
   for (const auto& [key, candidate] : candidates) {
     const Record& highest = *find_newest(candidate.copies);
     const bool is_deleted = answers.is_deleted(candidate.copies);
-    if (Status status = check_rollback_evidence(membership, answers, candidate.copies); !status.ok()) return status;
     const Result<const Record*> selected =
         is_deleted ? &highest : select_record(membership, answers, key, candidate.copies);
     if (!selected.ok()) return selected.status();
