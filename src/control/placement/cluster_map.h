@@ -102,10 +102,6 @@ struct NodeInfo {
   std::uint64_t lost_process_id = 0;
   std::uint64_t lost_write_count = 0;
 
-  // The write count of the storage at `boot_epoch`, or 0 if unknown. A copy from before that epoch with a higher count
-  // is of another history.
-  std::uint64_t boot_write_count = 0;
-
   [[nodiscard]] DiskWeight get_disk_weight(std::size_t index) const {
     return index < disk_weights.size() ? disk_weights[index] : DiskWeight{};
   }

@@ -90,7 +90,6 @@ void register_process(MapEditor& editor, const control::Heartbeat& heartbeat) {
   node.rack = heartbeat.identity.rack;
   node.process_id = heartbeat.process_id;
   node.boot_epoch = editor.get_next_epoch();
-  if (editor.get_map().is_upgrade_finalized()) node.boot_write_count = heartbeat.identity.store.write_count.value_or(0);
   node.up = true;
   node.out = false;
   node.is_declared_lost = false;

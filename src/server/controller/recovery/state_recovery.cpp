@@ -261,10 +261,6 @@ class Recovery {
     const bool is_confirmed = has_majorities(supporters);
     // Without majorities, the other nodes may have served their groups under their own map.
     survey_.exclude_members([&](NodeId node, const StoreState& store) {
-      if (node < map_.nodes.size() && !has_other_store(map_, node, store) &&
-          store.map_cursor.version < map_.nodes[node].boot_epoch && map_.nodes[node].boot_write_count != 0 &&
-          store.write_count.value_or(0) > map_.nodes[node].boot_write_count)
-        return true;
       return !supporters.contains(node) && (is_confirmed || has_gone_on_without(map_, map_history_, node, store));
     });
     Status status = input_.allow_missing_nodes ? absl::OkStatus() : survey_.check_missing_nodes(map_);

@@ -396,47 +396,6 @@ TEST_F(CopiedMajorityTest, RecoveryIsRefusedOnceTheOriginalHasRun) {
   EXPECT_THAT(get_message(mistakes_->recover_state().status()), HasSubstr("several histories"));
 }
 
-// The copy is of running nodes, which then take writes without any epoch. The parameter counts the copy's restarts.
-class RunningOriginalTest : public CopiedMajorityTest, public testing::WithParamInterface<int> {};
-INSTANTIATE_TEST_SUITE_P(, RunningOriginalTest, testing::Values(0, 1));
-
-TEST_P(RunningOriginalTest, RecoveryIsRefusedOnceTheOriginalHasWrittenWithoutAnEpoch) {
-  ClusterImage common{.consensus = cluster_->get_consensus().get_entries()};
-  for (NodeId node = 0; node < kGroupSize; ++node) common.disks.push_back(cluster_->get_node_disk(node));
-  const Epoch epoch = fetch_map().epoch;
-  expect_ok(write_object(tenant_, "original"));
-  ASSERT_EQ(fetch_map().epoch, epoch);
-  kill_data_path();
-  std::vector<SimDisk> original_disks;
-  for (NodeId node = 0; node < kGroupSize; ++node)
-    original_disks.push_back(std::exchange(cluster_->get_node_disk(node), common.disks[node]));
-  restore_stopped_cluster(common.consensus);
-  expect_ok(cluster_->wait_until_serving());
-  for (int count = 0; count < GetParam(); ++count) {
-    write_all_keys();
-    restore_stopped_cluster(cluster_->get_consensus().get_entries());
-    expect_ok(cluster_->wait_until_serving());
-  }
-  copy_ = save_image();
-  for (NodeId node = 0; node < kGroupSize; ++node) cluster_->get_node_disk(node) = original_disks[node];
-  mount_copied_majority();
-  EXPECT_THAT(get_message(mistakes_->recover_state().status()), HasSubstr("several histories"));
-}
-
-// No copy exists. Two nodes get snapshots from their last stop, and start four times before the recovery.
-TEST_F(CopiedMajorityTest, TwoSnapshotsAreNoOtherHistory) {
-  const ClusterImage image = save_image();
-  restart_data_path();
-  expect_ok(cluster_->wait_until_serving());
-  save_image();
-  for (const NodeId node : {0, 1}) cluster_->get_node_disk(node) = image.disks[node];
-  for (int count = 0; count < 4; ++count) {
-    restore_stopped_cluster({});
-    run_for(2s);
-  }
-  expect_recovery();
-}
-
 using KnownIssueCopiedMajority = CopiedMajorityTest;
 
 TEST_F(KnownIssueCopiedMajority, RecoveryOfAnIdleOriginalTakesNoWriteOfTheCopy) {
