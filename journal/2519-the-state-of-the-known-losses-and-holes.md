@@ -35,3 +35,6 @@ That check came later, and rejected some of these proofs: [2663](2663-the-check-
 
 The stripes that an abandonment leaves without a head (operator-10) have no such number. They are still open, after the attempt of [2442](2442-an-abandonment-left-stripes-without-a-head.md) that lost data.
 A safe collection needs a proof that no import can restore the head. A stripe's key has the checksum of its head's key, so the head's group could tell whether it has an earlier record with that checksum. A part would need the same for its manifest, which it does not name once its own head is lost.
+
+Later entries supersede these rows: [2721](2721-a-recovery-without-a-later-backup.md) for J1, [2722](2722-orphaned-stripes-kept-the-health-critical.md) for operator-10, [2724](2724-records-that-only-an-import-may-add.md) for L1,
+[2725](2725-four-cases-of-a-rollback-with-evidence.md) for L2, [2726](2726-reads-that-a-controller-confirms.md) for J10, [2727](2727-tombstones-that-an-abandoned-group-keeps.md) for J5 and [2729](2729-a-write-count-in-each-registration.md) for J6.

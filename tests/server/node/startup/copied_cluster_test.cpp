@@ -407,6 +407,27 @@ TEST_F(KnownIssueCopiedMajority, RecoveryOfAnIdleOriginalTakesNoWriteOfTheCopy) 
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
 }
 
+// The copy is of running nodes, which then take a write without any epoch.
+TEST_F(KnownIssueCopiedMajority, RecoveryIsRefusedOnceTheOriginalHasWrittenWithoutAnEpoch) {
+  ClusterImage image{.consensus = cluster_->get_consensus().get_entries()};
+  for (NodeId node = 0; node < kGroupSize; ++node) image.disks.push_back(cluster_->get_node_disk(node));
+  const auto swap_volumes = [&] {
+    for (NodeId node = 0; node < kGroupSize; ++node) std::swap(cluster_->get_node_disk(node), image.disks[node]);
+  };
+  const Epoch epoch = fetch_map().epoch;
+  expect_ok(write_object(tenant_));
+  ASSERT_EQ(fetch_map().epoch, epoch);
+  kill_data_path();
+  swap_volumes();
+  restore_stopped_cluster(image.consensus);
+  expect_ok(cluster_->wait_until_serving());
+  copy_ = save_image();
+  swap_volumes();
+  mount_copied_majority();
+  const Status status = mistakes_->recover_state().status();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(status.ok()), "status.ok()");
+}
+
 class UnfinalizedCopyTest : public CopiedClusterTest {
  protected:
   UnfinalizedCopyTest() { config_.controller.initial_format_version = kPreviousFormatVersion; }
