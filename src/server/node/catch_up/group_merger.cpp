@@ -461,6 +461,11 @@ void GroupMerger::finish_answers(const Membership& membership, Answers& answers)
   if (membership.state != MemberState::kJoining)
     answers.voted_epochs.push_back(voted_epochs_.get_epochs(group, membership.state));
   append_voted_epochs(answers.replies, answers.voted_epochs);
+  const ClusterMap& map = node_.maps.get_map();
+  const auto may_return = [&](DiskId disk) {
+    return disk.node != node_.config.id && !map.nodes[disk.node].up && !map.nodes[disk.node].is_declared_lost;
+  };
+  answers.may_lack_holder = !sources.has_synced_holder() && std::ranges::any_of(map.groups[group].disks, may_return);
   if (sources.get_count(MemberState::kSynced) < kGroupSize) answers.settled_epoch = 0;
 }
 
@@ -583,6 +588,7 @@ Result<const Record*> GroupMerger::select_record(const Membership& membership, A
         membership.has_set_fence && node_.fences.get_fence(map, Bytes(key), *highest) > highest->version;
     return is_fenced ? &kAbsent : highest;
   }
+  if (Status status = check_rollback_evidence(membership, answers, copies); !status.ok()) return status;
   if (count_voting_holders(copies, highest->version) > kMaxFaultCount) return highest;
   const Result<Version> own_version = node_.records.get_latest_version(membership.membership_interval, key);
   if (!own_version.ok()) return own_version.status();
@@ -614,6 +620,26 @@ Result<const Record*> GroupMerger::select_record(const Membership& membership, A
     remaining.erase(holders.begin(), holders.end());
   }
   return &kAbsent;
+}
+
+// Seven members had a confirmed record. No member copies it while this fails, so the evidence lasts. An operator has
+// accepted the loss of the writes before an abandonment or a restore.
+Status GroupMerger::check_rollback_evidence(const Membership& membership, const Answers& answers,
+                                            const Copies& copies) {
+  if (!answers.may_lack_holder || membership.is_synced()) return absl::OkStatus();
+  const GroupId group = membership.membership_interval.group;
+  const Record& newest = *find_newest(copies);
+  const Epoch min_epoch = std::max(answers.tombstone_epoch, node_.maps.get_map().groups[group].abandonment_epoch);
+  if (!newest.is_confirmed || newest.version.epoch < min_epoch ||
+      answers.count_lacking_sources(copies, newest).current <= kMaxFaultCount)
+    return absl::OkStatus();
+  if (disputed_groups_.insert(group).second) {
+    node_.runtime.get_logger().warn(
+        "most volumes of group {} are snapshots, so it waits for its members that are down: start them, or run `tierq "
+        "node declare-lost`",
+        group);
+  }
+  return absl::UnavailableError("a member that is down may have later writes than the others");
 }
 
 // A commit that is still in progress looks the same for a moment.
