@@ -29,6 +29,10 @@ A node that answers a probe within 500 ms is not reported, so a long disk queue 
 
 The load that found the loss behind 29db0ab9, eight writers at 20 Mbit/s, causes no report, and its objects survive a rack. 270 seeds of the parts `racks`, `zones`, `protection` and `congestion` pass.
 
+**A regression of this fix**, found by its independent check: a gateway whose own link was saturated reported whichever healthy node's connection fell behind, and wrote without its shards. A report now also needs
+six of eight other nodes to answer a probe within 125 ms. That check's load then caused no report, and the 200 writers above had a median of 0.4 s and no failure. So a gateway that is over 125 ms from most nodes reports none.
+The test is `AGatewayToWhichAllNodesAnswerLateReportsNone`.
+
 **Cost.** Writes that omit the node survive two more nodes but not a rack, until repair has stored their shards. A healthy cluster gets no further message. Without a leader, or with one of 0.7.0, writes wait as before.
 
 **Limits.** A report is in the leader's memory. A gateway drops it when it finds another leader, and until then only the voters tell that one, a heartbeat after each commit. The same holds for a write that commits over 7 s after it stored its shards.

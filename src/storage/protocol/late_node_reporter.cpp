@@ -9,6 +9,7 @@ namespace tierq {
 namespace {
 
 constexpr Duration kProbeTimeout = 500ms;
+constexpr Duration kReferenceTimeout = kProbeTimeout / 4;
 constexpr Duration kReportTimeout = 1s;
 constexpr Duration kReportInterval = 500ms;
 
@@ -34,8 +35,28 @@ Task<bool> LateNodeReporter::check_link_slow(NodeId node) {
   co_return absl::IsDeadlineExceeded(reply.status());
 }
 
+// Whether three quarters of some other nodes answer a probe within `kReferenceTimeout`.
+Task<bool> LateNodeReporter::check_other_links_fast(NodeId late_node) {
+  rpc::CallSet<ProbeDisks> calls(maps_.get_client());
+  const std::size_t node_count = maps_.get_map().nodes.size();
+  std::size_t call_count = 0;
+  for (std::size_t offset = 1; offset < node_count && call_count < kGroupSize - 1; ++offset) {
+    const auto node = static_cast<NodeId>((late_node + offset) % node_count);
+    if (!maps_.get_map().nodes[node].up) continue;
+    calls.start_call(node, maps_.get_node_peer(node), {});
+    ++call_count;
+  }
+  const TimePoint deadline = runtime_.now() + kReferenceTimeout;
+  for (std::size_t reply_count = 0; 4 * reply_count < 3 * call_count;) {
+    const auto outcome = co_await calls.wait_for_outcome(deadline);
+    if (!outcome) co_return false;
+    if (outcome->result.ok()) ++reply_count;
+  }
+  co_return true;
+}
+
 Task<> LateNodeReporter::report_node(NodeId node) {
-  const bool is_slow = co_await check_link_slow(node);
+  const bool is_slow = co_await check_link_slow(node) && co_await check_other_links_fast(node);
   Entry& entry = entries_.at(node);
   const ControllerLink& link = maps_.get_controller_link();
   if (rpc::Peer* leader = link.get_peer(); is_slow && leader != nullptr) {

@@ -14,7 +14,7 @@ class LateNodeReporter {
   explicit LateNodeReporter(MapClient& maps) : maps_(maps), runtime_(maps.get_client().get_runtime()) {}
 
   // Starts a report if one is due. None is sent for a node that answers promptly, because its delay is then that of a
-  // disk's queue.
+  // disk's queue. Nor is one sent if the other nodes answer late too, as behind this process's own link.
   void start_report(NodeId node);
 
   // Whether the current leader has recently accepted a report of `node`.
@@ -28,6 +28,7 @@ class LateNodeReporter {
   };
 
   Task<bool> check_link_slow(NodeId node);
+  Task<bool> check_other_links_fast(NodeId late_node);
   Task<> report_node(NodeId node);
 
   MapClient& maps_;

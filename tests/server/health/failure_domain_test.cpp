@@ -201,6 +201,18 @@ TEST_F(SlowRackTest, ObjectsOfSeveralStripesSucceed) {
   ASSERT_TRUE(wait_until([&] { return finished_count_ == kObjectCount; }));
 }
 
+TEST_F(SlowRackTest, AGatewayToWhichAllNodesAnswerLateReportsNone) {
+  start_slow_cluster();
+  TaskScope tasks;
+  for (int key = 0; key < kWriteCount; ++key) tasks.spawn(write_object(key));
+  run_for(1500ms);
+  cluster_->get_gateway_process(0).set_link_fault({.round_trip = 200ms});
+  const auto is_node_named = [&] {
+    return monitoring::format_health(fetch_status()).find("answers too slowly") != std::string::npos;
+  };
+  EXPECT_FALSE(wait_until(is_node_named, 6s));
+}
+
 TEST_F(SlowRackTest, NoWriteOmitsItsNinthShardWithoutALeader) {
   start_slow_cluster();
   for (std::size_t index = 0; index < cluster_->get_controller_count(); ++index)
