@@ -33,9 +33,6 @@ class OperationQueue {
   // Requires a queue that is not empty.
   Operation& select_operation(bool is_limited, TimePoint min_expiry, TimePoint now);
 
-  // Reports that the released `operation` begins its I/O. `is_limited` is whether its tenant has a limit.
-  void record_start(const Operation& operation, bool is_limited);
-
   // The earliest expiry among the next operations to release, and that of the last one. Yields no value if none expires
   // after `min_expiry`, or if the queue does not release its operations in order of arrival.
   std::optional<std::pair<TimePoint, TimePoint>> find_expiry_range(TimePoint min_expiry, TimePoint now);

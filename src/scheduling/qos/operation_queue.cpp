@@ -168,18 +168,14 @@ Operation& OperationQueue::select_transfer(TimePoint min_expiry, TimePoint now) 
   return *continuation;
 }
 
-void OperationQueue::record_start(const Operation& operation, bool is_limited) {
-  if (is_limited && operation.has_more_stripes && !operation.is_continuation) exact_price_credit_ = operation.price;
-}
-
-// A GET of several stripes passes the queue at the price of at most one, so a cheap request would expire as often as
-// those GETs. After each, waiting single operations with an exact price go first, for the price of one stripe.
+// A GET of a multipart object passes the queue at the estimated price of its manifest, so a cheap request would expire
+// as often as those GETs. After each, waiting operations with an exact price go first, for the price of one stripe.
 Operation& OperationQueue::apply_exact_price_credit(Operation& default_operation, TimePoint min_expiry, TimePoint now) {
   const Cost credit = std::exchange(exact_price_credit_, Cost{});
   Operation* operation = others_.operations.get_first();
   for (int count = 0; credit > Cost{} && count < kMaxExactPriceSearchCount; ++count, operation = operation->next) {
     if (operation == nullptr || now - operation->time < kOvertakingDelay) break;
-    if (operation->is_price_estimated || operation->has_more_stripes || is_late(*operation, min_expiry, now)) continue;
+    if (operation->is_price_estimated || is_late(*operation, min_expiry, now)) continue;
     exact_price_credit_ = credit - operation->price;
     return *operation;
   }

@@ -318,7 +318,6 @@ void SequencerClient::release_operation(Flow& flow, Operation& operation, bool i
       .is_congested = is_congested_,
       .is_degraded = is_overcommitted_};
   operation.is_shed = is_shed(flow);
-  flow.get_queue(operation.traffic_class).record_start(operation, flow.rates.limit > Rate{});
   window_.start_operation(operation, now);
   charge_service(flow, operation, operation.price);
 }
@@ -410,7 +409,6 @@ void SequencerClient::correct_estimate(Operation& operation, Cost price, TimePoi
   if (fits_limit && !(operation.has_overtaken && operation.has_more_stripes)) {
     if (flow.rates.limit > Rate{}) flow.underestimate += to_double(price - operation.price);
     correct_price(operation, price, now);
-    flow.get_queue(operation.traffic_class).record_start(operation, flow.rates.limit > Rate{});
     return;
   }
   correct_price(operation, Cost{}, now);

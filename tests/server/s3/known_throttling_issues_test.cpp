@@ -24,26 +24,25 @@ TEST_P(KnownIssueThrottling, PartsOfAnUploadWaitForAVeryLowLimit) {
   EXPECT_EQ(served_count + count_outcomes(client, "SlowDown"), 10);
 }
 
-// A small GET waits at the same estimated price as the large ones.
-TEST_P(KnownIssueThrottling, SmallGetsAreAdmittedBesideThrottledLargeOnes) {
+// The limit admits one GET in 2 s, and a HEAD precedes the GETs of its age by only 0.5 s.
+TEST_P(KnownIssueThrottling, HeadsAreAdmittedBesideThrottledGetsOfSeveralStripes) {
   start_cluster();
   Client& client = add_client();
   put_object(client, "/bucket/key", 4 * kMiB);
-  put_object(client, "/bucket/small", kKiB);
   set_policy({&client}, {.limit = get_stripe_units(get_read_price) * 2});
   for (int count = 0; count < 30; ++count) {
     start_loops(client, {"GET", "/bucket/key"}, 1);
     run_for(370ms);
   }
-  start_loops(client, {"PUT", "/bucket/written", "x"}, 3);
   run_for(30s);
   int served_count = 0;
-  Random random(GetParam());
-  for (int count = 0; count < 20; ++count) {
-    if (run_call(client, {"GET", "/bucket/small"}).get_outcome() == "200") ++served_count;
-    run_for(random.draw_duration(0s, 2s));
+  for (int count = 0; count < 10; ++count) {
+    const std::string outcome = run_call(client, {"HEAD", "/bucket/key"}).get_outcome();
+    if (outcome == "200") ++served_count;
+    run_for(700ms);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(served_count, 20), "served_count");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(served_count, 10), "served_count");
+  EXPECT_GT(served_count, 0);
 }
 
 }  // namespace

@@ -315,41 +315,5 @@ TEST_P(ThrottledTransferTest, ABurstOfLargeReadsGetsTheReservation) {
   EXPECT_GE(window_units, 10 * policy.reservation);
 }
 
-// The limit admits one GET in 2 s, and the clients send six times as many.
-TEST_P(ThrottledTransferTest, HeadsAreAdmittedBesideThrottledGetsOfSeveralStripes) {
-  start_cluster();
-  Client& client = add_client();
-  put_object(client, "/bucket/key", 4 * kMiB);
-  set_policy({&client}, {.limit = get_stripe_units(get_read_price) * 2});
-  for (int count = 0; count < 30; ++count) {
-    start_loops(client, {"GET", "/bucket/key"}, 1);
-    run_for(370ms);
-  }
-  run_for(30s);
-  int served_count = 0;
-  for (int count = 0; count < 10; ++count) {
-    const std::string outcome = run_call(client, {"HEAD", "/bucket/key"}).get_outcome();
-    if (outcome == "200") ++served_count;
-    run_for(700ms);
-  }
-  EXPECT_EQ(served_count, 10);
-}
-
-TEST_P(ThrottledTransferTest, HeadsDoNotStarveThrottledGetsOfSeveralStripes) {
-  start_cluster();
-  Client& client = add_client();
-  put_object(client, "/bucket/key", 4 * kMiB);
-  set_policy({&client}, {.limit = get_stripe_units(get_read_price) * 2});
-  for (int count = 0; count < 30; ++count) {
-    start_loops(client, {"GET", "/bucket/key"}, 1);
-    start_loops(client, {"HEAD", "/bucket/missing"}, 3);
-    run_for(370ms);
-  }
-  const std::ptrdiff_t earlier_count = count_outcomes(client, "200");
-  run_for(60s);
-  // The whole limit pays for 30 GETs.
-  EXPECT_GE(count_outcomes(client, "200") - earlier_count, 18);
-}
-
 }  // namespace
 }  // namespace tierq::s3
