@@ -17,3 +17,9 @@ A cluster that is down for longer can still lose its ports, and `up` then names 
 **Test.** `PortAllocatorTest.AStoppedClusterKeepsItsBlock` fails without the change.
 
 `.ci/run` now ends with each stage's outcome and the failed tests' names. The end of a failed run's output had shown only stages that passed.
+
+## How often
+With the tests of the commands in their usual order on 32 cores, one of eight runs failed before the change, in another test with the same message. In a random order, none of twelve did.
+
+## A second unreliable test
+`CliTest.AppliesATenantFileAndAdministersNodes` failed on a loaded machine. It parsed stdout and stderr together as JSON, and `cluster up` reports on stderr when it has to wait. The tests now parse only stdout.

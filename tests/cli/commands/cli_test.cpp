@@ -40,9 +40,14 @@ class CliTest : public testing::Test {
     return shell.get_exit_code().value_or(-1);
   }
 
+  // `output` also has stderr, where a command reports that it is waiting.
+  nlohmann::json parse_stdout() {
+    return nlohmann::json::parse(*config::read_file(directory.get_path() / "stdout", 4 * kMiB));
+  }
+
   nlohmann::json run_for_json(const std::string& command) {
-    EXPECT_EQ(run_script(". \"./$DIR/env\"; " + command + " --json"), 0) << output;
-    return nlohmann::json::parse(output);
+    EXPECT_EQ(run_script(". \"./$DIR/env\"; " + command + " --json >stdout"), 0) << output;
+    return parse_stdout();
   }
 
   std::map<std::string, nlohmann::json> list_running_processes() {
@@ -342,9 +347,11 @@ TEST_F(CliTest, UpLeavesARemovedNodeDownAndNamesSettingsThatDoNotApply) {
 }
 
 TEST_F(CliTest, AppliesATenantFileAndAdministersNodes) {
-  ASSERT_EQ(run_script("tierq cluster up --directory \"$DIR\" --nodes 10 --gateways 1 --config small.toml --json"), 0)
+  ASSERT_EQ(
+      run_script(R"(tierq cluster up --directory "$DIR" --nodes 10 --gateways 1 --config small.toml --json >stdout)"),
+      0)
       << output;
-  EXPECT_EQ(nlohmann::json::parse(output).size(), 13);
+  EXPECT_EQ(parse_stdout().size(), 13);
   std::string tenants;
   for (int index = 0; index < 3000; ++index) tenants += fmt::format("[[tenant]]\nname = 'tenant-{}'\n", index);
   write_file("tenants.toml", tenants);
