@@ -246,7 +246,8 @@ class ReadRound {
       const bool is_up = maps_.get_map().nodes[node].up;
       if ((!is_up || now >= std::min(read.first_check_time, read.overdue_time)) &&
           !check_node_responsive(maps_, node, is_up ? min_silence_ : Duration::zero())) {
-        read.state = State::kAbandoned;
+        // The check may have replaced the connection, which ends the call.
+        if (read.state != State::kFinished) read.state = State::kAbandoned;
       } else if (read.overdue_time > now) {
         check_time = std::min(check_time, read.overdue_time);
       } else if (read.state == State::kActive &&
