@@ -2,6 +2,7 @@
 
 The L rows are those of the known issues at abdb1ea4, and the J entries those of the survey of its known bugs. A proof counts as *checked* only where an independent check has accepted it.
 That check came later, and rejected some of these proofs: [2663](2663-the-check-of-the-proofs.md) has its verdicts.
+The table shows the state at that time. [2791](2791-the-losses-at-the-release.md) has what changed before the release.
 
 | Id | Bug | State | Evidence | Expected failure |
 |---|---|---|---|---|
