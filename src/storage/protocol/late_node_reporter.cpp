@@ -9,9 +9,12 @@ namespace tierq {
 namespace {
 
 constexpr Duration kProbeTimeout = 500ms;
-constexpr Duration kReferenceTimeout = kProbeTimeout / 4;
 constexpr Duration kReportTimeout = 1s;
 constexpr Duration kReportInterval = 500ms;
+
+// Longer than a round trip between the zones of a region, and shorter than the queue of a link that delays shards for
+// seconds.
+constexpr Duration kReferenceTimeout = 20ms;
 
 }  // namespace
 

@@ -206,7 +206,7 @@ TEST_F(SlowRackTest, AGatewayToWhichAllNodesAnswerLateReportsNone) {
   TaskScope tasks;
   for (int key = 0; key < kWriteCount; ++key) tasks.spawn(write_object(key));
   run_for(1500ms);
-  cluster_->get_gateway_process(0).set_link_fault({.round_trip = 200ms});
+  cluster_->get_gateway_process(0).set_link_fault({.round_trip = 50ms});
   const auto is_node_named = [&] {
     return monitoring::format_health(fetch_status()).find("answers too slowly") != std::string::npos;
   };
