@@ -20,7 +20,7 @@ Unless etcd has the selected map, and so the write counts, such a volume no long
 that nothing has asked for. The manual's procedure passes it before the gateways start, so it no longer depends on a backup.
 
 ## Cost
-If etcd is lost, seven members of a group reboot, and the operator omits `--volumes current`, the tenants must store their configurations again. A backup with the volumes' epoch does not prevent that.
+If etcd is lost, seven members of a group reboot, and the operator omits `--volumes current`, the tenants must store their configurations again. A backup with the volumes' epoch does not prevent that. [2731](2731-a-reboot-disabled-configurations.md) has replaced this cost with a refusal.
 So the tests of what a backup shows, in `newer_backup_test.cpp`, now declare the volumes current; `TwoSnapshotsDisableNothing` and `EpochsOfABackup*` fail otherwise.
 
 ## What remains

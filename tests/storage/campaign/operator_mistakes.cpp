@@ -92,8 +92,14 @@ void OperatorMistakes::restore_consensus(ConsensusSnapshot snapshot, bool restar
 }
 
 Result<RecoveryResult> OperatorMistakes::recover_state(Bytes backup, bool allow_missing_nodes, RecoveryScope scope) {
-  return cluster_.get_simulator().run_task(cluster_.get_admin().recover_state(
-      std::move(backup), allow_missing_nodes, /*replace_keys=*/false, std::move(scope)));
+  const auto run_recovery = [&] {
+    return cluster_.get_simulator().run_task(
+        cluster_.get_admin().recover_state(backup, allow_missing_nodes, /*replace_keys=*/false, scope));
+  };
+  Result<RecoveryResult> result = run_recovery();
+  if (get_message(result.status()).find("--volumes current") == std::string::npos) return result;
+  scope.are_volumes_restored = false;
+  return run_recovery();
 }
 
 Status OperatorMistakes::adopt_refused_nodes() {

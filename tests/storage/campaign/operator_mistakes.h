@@ -37,7 +37,7 @@ class OperatorMistakes {
   // Replaces the contents of the consensus store. The controllers restart, or find the change while they run.
   void restore_consensus(ConsensusSnapshot snapshot, bool restart_controllers);
 
-  // As `tierq recover`, with the timeout of the admin client.
+  // As `tierq recover`, with the timeout of the admin client. Adds `--volumes current` if a refusal asks for it.
   Result<RecoveryResult> recover_state(Bytes backup = {}, bool allow_missing_nodes = false, RecoveryScope scope = {});
 
   // Waits for the heartbeats of the running nodes, and runs `tierq node adopt` for each that the leader refuses.

@@ -24,6 +24,8 @@ RestoredVolumes::RestoredVolumes(const NodeSurvey::Replies& members, const State
     (epoch >= latest_epoch && !older_copies.contains(node) ? current_nodes_ : suspect_nodes_).insert(node);
   }
   if (!has_lost_epoch && max_member_epoch >= backup.map_lineage.served_version) {
+    // Without evidence of a restore, a node that lacks an epoch was merely down.
+    if (accepted_nodes_.empty()) current_nodes_.merge(suspect_nodes_);
     suspect_nodes_ = accepted_nodes_;
   } else if (max_member_epoch < latest_epoch) {
     accepted_nodes_ = suspect_nodes_;

@@ -87,6 +87,7 @@ class Recovery {
     if (status.ok()) status = co_await recover_map();
     if (status.ok()) status = co_await recover_tenants();
     if (status.ok()) apply_later_revocations();
+    if (status.ok()) status = check_volumes_unambiguous();
     if (status.ok()) status = co_await prepare_members();
     if (!status.ok()) co_return status;
     co_return make_state();
@@ -534,20 +535,19 @@ class Recovery {
   }
 
   // Snapshots may be from before a finalization that a later state of their history has.
-  void keep_finalization() {
+  [[nodiscard]] auto find_latest_format_version() const {
     std::vector<const StateSnapshot*> later_states = descendants_;
     std::ranges::copy_if(snapshots_, std::back_inserter(later_states), [&](const StateSnapshot* snapshot) {
       return input_.scope.are_volumes_restored.value_or(false) ||
              get_history(*snapshot, FeedKind::kMap).contains(map_history_.get_cursor());
     });
+    auto version = map_.format_version;
     for (const StateSnapshot* snapshot : later_states)
-      map_.format_version =
-          std::max(map_.format_version, decode_map(snapshot->map).value_or(ClusterMap()).format_version);
+      version = std::max(version, decode_map(snapshot->map).value_or(ClusterMap()).format_version);
+    return version;
   }
 
-  // The map then names, for each restored volume, a process that has the volume's tag and that never ran. So the volume
-  // is no older copy, and no write count applies to it.
-  void accept_restored_volumes() {
+  [[nodiscard]] RestoredVolumes classify_volumes(bool counts_locks) const {
     const StateHistory backup =
         !snapshots_.empty() && is_backup(*snapshots_.back()) ? snapshots_.back()->get_history() : StateHistory();
     RestoredVolumes volumes(survey_.get_members(), backup, input_.restored_nodes);
@@ -555,15 +555,40 @@ class Recovery {
         get_history(input_.snapshots.front(), FeedKind::kMap).contains(map_history_.get_cursor());
     for (const auto& [node, replicas] : survey_.get_members()) {
       // A restore of all volumes may show only in their locks, unless etcd still has their write counts.
-      const bool is_suspect = input_.scope.are_volumes_restored.value_or(replicas.has_other_lock && !is_state_current);
+      const bool is_suspect =
+          input_.scope.are_volumes_restored.value_or(counts_locks && replicas.has_other_lock && !is_state_current);
       if (is_suspect || !descendants_.empty()) volumes.add_suspect_node(node);
     }
+    return volumes;
+  }
+
+  [[nodiscard]] bool has_restored_groups(const RestoredVolumes& volumes) const {
+    return std::ranges::any_of(map_.groups,
+                               [&](const Group& group) { return volumes.may_have_earlier_records(group); });
+  }
+
+  // A reboot changes a volume's lock as a restore does, and disabling the configurations is irreversible. Nothing is
+  // disabled before the finalization.
+  [[nodiscard]] Status check_volumes_unambiguous() const {
+    if (has_restored_groups(classify_volumes(/*counts_locks=*/false)) ||
+        !has_restored_groups(classify_volumes(/*counts_locks=*/true)) ||
+        find_latest_format_version() < kCurrentFormatVersion)
+      return absl::OkStatus();
+    return absl::FailedPreconditionError(
+        "the nodes have rebooted or their volumes have moved, so the volumes may be snapshots. Nothing was changed. "
+        "If you have restored no volume, pass --volumes current, which keeps the buckets' lifecycle rules, ACLs and "
+        "CORS rules. Otherwise pass --volumes restored, which disables those until the tenants store them again");
+  }
+
+  // The map then names, for each restored volume, a process that has the volume's tag and that never ran. So the volume
+  // is no older copy, and no write count applies to it.
+  void accept_restored_volumes() {
+    const RestoredVolumes volumes = classify_volumes(/*counts_locks=*/true);
     for (const NodeId node : volumes.list_accepted_nodes()) {
       if (node < map_.nodes.size() && !map_.nodes[node].address.empty())
         map_.nodes[node].process_id = input_.process_ids.at(node) & kProcessTagMask;
     }
-    if (std::ranges::any_of(map_.groups, [&](const Group& group) { return volumes.may_have_earlier_records(group); }))
-      keep_finalization();
+    if (has_restored_groups(volumes)) map_.format_version = find_latest_format_version();
     for (Group& group : map_.groups) {
       if (!map_.is_upgrade_finalized() || !volumes.may_have_earlier_records(group)) continue;
       // As after an abandonment, this disables a lifecycle rule or an ACL that may have been revoked.

@@ -243,6 +243,20 @@ TEST_F(RollbackTest, EpochsOfABackupThatNoNodeHasStoredShowNoRestore) {
   EXPECT_EQ(fetch_map().groups[0].abandonment_epoch, 0);
 }
 
+// The last nodes to stop have stored epochs that the others lack.
+TEST_F(RollbackTest, NodesThatWereDownDuringTheBackupAreCurrentBesideOneRebootedNode) {
+  for (NodeId node = 0; node < kGroupSize; ++node) {
+    kill_node(node, node == 0 ? CrashKind::kPowerLoss : CrashKind::kKill);
+    run_for(2s);
+  }
+  const Bytes backup = fetch_backup().value();
+  mistakes_->restore_consensus({}, /*restart_controllers=*/true);
+  for (NodeId node = 0; node < kGroupSize; ++node) restart_node(node);
+  const Result<RecoveryResult> result = run_task(cluster_->get_admin().recover_state(backup, false));
+  ASSERT_TRUE(result.ok()) << result.status();
+  EXPECT_FALSE(result->has_restored_groups);
+}
+
 TEST_F(RollbackTest, ALaterRecoveryReplacesARunningOneWithItsOwnBackup) {
   expect_ok(run_task(cluster_->get_admin().set_maintenance(3, 1h)));
   const Bytes backup = fetch_backup().value();

@@ -386,7 +386,8 @@ TEST_F(AddedKeyRollbackTest, ReplacedKeysIncludeTheAddedOnes) {
   expect_ok(rotate_keys().status());
   make_stored_tables_unreadable();
   restore_stopped_cluster({});
-  expect_ok(run_task(cluster_->get_admin().recover_state(backup, /*allow_missing_nodes=*/false, /*replace_keys=*/true))
+  expect_ok(run_task(cluster_->get_admin().recover_state(backup, /*allow_missing_nodes=*/false, /*replace_keys=*/true,
+                                                         {.are_volumes_restored = false}))
                 .status());
   expect_ok(cluster_->wait_until_serving());
   const Tenant tenant = get_tenant("tenant").value();
@@ -402,7 +403,8 @@ TEST_F(RollbackTest, ReplacedKeysEndTheRecoveryOfAnUnreadableTable) {
   make_stored_tables_unreadable();
   restore_stopped_cluster({});
   const RecoveryResult result =
-      run_task(cluster_->get_admin().recover_state(backup_, /*allow_missing_nodes=*/false, /*replace_keys=*/true))
+      run_task(cluster_->get_admin().recover_state(backup_, /*allow_missing_nodes=*/false, /*replace_keys=*/true,
+                                                   {.are_volumes_restored = false}))
           .value();
   EXPECT_THAT(result.rekeyed_tenants, testing::ElementsAre("tenant"));
   EXPECT_THAT(result.unknown_tenants, testing::ElementsAre("recovered-" + std::to_string(late_id)));
@@ -1026,7 +1028,9 @@ TEST_F(CellRollbackTest, DivergedTablesGiveNoTenantTheObjectsOrRevokedKeysOfTheO
   const std::string placeholder = "recovered-" + std::to_string(first.id);
   EXPECT_THAT(get_message(mistakes_->recover_state().status()), HasSubstr("--replace-keys"));
   const RecoveryResult result =
-      run_task(cluster_->get_admin().recover_state({}, /*allow_missing_nodes=*/false, /*replace_keys=*/true)).value();
+      run_task(cluster_->get_admin().recover_state({}, /*allow_missing_nodes=*/false, /*replace_keys=*/true,
+                                                   {.are_volumes_restored = false}))
+          .value();
   EXPECT_THAT(result.unknown_tenants, testing::ElementsAre(placeholder));
   expect_ok(cluster_->wait_until_serving());
   read_all_keys();

@@ -170,9 +170,24 @@ class RecoveryWithoutBackupTest : public AbandonedBucketTest {
 
   void erase_etcd() { campaign::OperatorMistakes(*cluster_).restore_consensus({}, /*restart_controllers=*/true); }
 
+  Status request_recovery(RecoveryScope scope) {
+    return cluster_->get_simulator()
+        .run_task(cluster_->get_admin().recover_state({}, false, false, std::move(scope)))
+        .status();
+  }
+
   void recover_state(RecoveryScope scope = {}) {
-    ASSERT_TRUE(campaign::OperatorMistakes(*cluster_).recover_state({}, false, std::move(scope)).ok());
+    ASSERT_TRUE(request_recovery(std::move(scope)).ok());
     run_for(20s);
+  }
+
+  void expect_refusal_without_declaration() {
+    const Status status = request_recovery({});
+    EXPECT_TRUE(absl::IsFailedPrecondition(status)) << status;
+    EXPECT_THAT(get_message(status),
+                testing::AllOf(testing::HasSubstr("--volumes current"), testing::HasSubstr("--volumes restored")));
+    run_for(20s);
+    EXPECT_EQ(list_anonymously(), "ServiceUnavailable");
   }
 };
 
@@ -181,7 +196,8 @@ TEST_F(RecoveryWithoutBackupTest, DisablesTheConfigurationsOfVolumesUnderOtherLo
   stop_nodes(CrashKind::kPowerLoss);
   erase_etcd();
   start_nodes(RestartDisk::kStale);
-  recover_state();
+  expect_refusal_without_declaration();
+  recover_state({.are_volumes_restored = true});
   expect_disabled_configurations();
 }
 
@@ -199,6 +215,7 @@ TEST_F(RecoveryWithoutBackupTest, KeepsTheConfigurationsOfVolumesThatAreDeclared
   stop_nodes(CrashKind::kPowerLoss);
   erase_etcd();
   start_nodes(RestartDisk::kSame);
+  expect_refusal_without_declaration();
   recover_state({.are_volumes_restored = false});
   EXPECT_EQ(list_anonymously(), "200");
 }
