@@ -16,11 +16,14 @@ A reboot and a restore give a volume another lock alike, and the recovery assume
 ## Fix
 Before it prepares any node, the recovery classifies the volumes with and without their locks. If only the locks would disable a group, it fails with an error that names both values and their effects.
 It does not refuse if a backup, a later recovery or an accepted older copy shows a restore in some group, nor before the finalization of an upgrade, when nothing can be disabled.
+The first version also refused a backup that was later only in its tenant table, which broke the case leads-3. A table that no volume has is evidence beside the locks, so that recovery proceeds.
 
 ## Cost
 Such a recovery takes a second command, and the cluster stays stopped until then. That includes a copy of a cluster, and a cluster without any rule or ACL, since the controllers do not read the buckets.
+One run still disables unasked: a change of a tenant is committed while all nodes are down, a backup follows, etcd is lost, and the nodes reboot.
 The simulated operator, `OperatorMistakes::recover_state`, answers the refusal with `--volumes current`.
 
 ## Tests
 In `RecoveryWithoutBackupTest`, `DisablesTheConfigurationsOfVolumesUnderOtherLocks` and `KeepsTheConfigurationsOfVolumesThatAreDeclaredCurrent` now expect the refusal and a cluster that stays stopped, and then pass one value each. Both fail without the fix.
+`NewerBackupTest.ALaterTenantTableAndOtherLocksShowARestoreWithoutADeclaration` fails with the first version.
 On real processes, the check's script gets the refusal, and holds with either value and in its control.

@@ -570,7 +570,10 @@ class Recovery {
   // A reboot changes a volume's lock as a restore does, and disabling the configurations is irreversible. Nothing is
   // disabled before the finalization.
   [[nodiscard]] Status check_volumes_unambiguous() const {
-    if (has_restored_groups(classify_volumes(/*counts_locks=*/false)) ||
+    const bool has_later_backup = std::ranges::any_of(snapshots_, [&](const StateSnapshot* snapshot) {
+      return is_backup(*snapshot) && snapshot->tenants.version > find_max_tenant_version();
+    });
+    if (has_later_backup || has_restored_groups(classify_volumes(/*counts_locks=*/false)) ||
         !has_restored_groups(classify_volumes(/*counts_locks=*/true)) ||
         find_latest_format_version() < kCurrentFormatVersion)
       return absl::OkStatus();

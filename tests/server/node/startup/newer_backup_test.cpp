@@ -66,6 +66,20 @@ TEST_F(NewerBackupTest, KeepsTheKeysOfATenantWhoseRemovalIsTheOnlyLaterChange) {
   EXPECT_EQ(get_tenant("web").value().access_key, access_key);
 }
 
+TEST_F(NewerBackupTest, ALaterTenantTableAndOtherLocksShowARestoreWithoutADeclaration) {
+  add_tenant_with_object("web");
+  save_volumes();
+  remove_tenant("web");
+  const Bytes backup = fetch_backup().value();
+  kill_data_path();
+  for (NodeId node = 0; node < kGroupSize; ++node) cluster_->get_node_disk(node) = volumes_[node];
+  restore_stopped_cluster({});
+  const Result<RecoveryResult> result = run_task(cluster_->get_admin().recover_state(backup, false));
+  ASSERT_TRUE(result.ok()) << result.status();
+  EXPECT_TRUE(result->has_restored_groups);
+  EXPECT_THAT(result->kept_tenants, ElementsAre("web"));
+}
+
 // The volumes are from before a recovery, so the later state cannot be told from that of a recovered copy.
 class EarlierIncarnationTest : public NewerBackupTest {
  protected:
