@@ -66,6 +66,20 @@ TEST_F(NewerBackupTest, KeepsTheKeysOfATenantWhoseRemovalIsTheOnlyLaterChange) {
   EXPECT_EQ(get_tenant("web").value().access_key, access_key);
 }
 
+TEST_F(NewerBackupTest, ALaterTenantTableAndOtherLocksShowARestoreWithoutADeclaration) {
+  add_tenant_with_object("web");
+  save_volumes();
+  remove_tenant("web");
+  const Bytes backup = fetch_backup().value();
+  kill_data_path();
+  for (NodeId node = 0; node < kGroupSize; ++node) cluster_->get_node_disk(node) = volumes_[node];
+  restore_stopped_cluster({});
+  const Result<RecoveryResult> result = run_task(cluster_->get_admin().recover_state(backup, false));
+  ASSERT_TRUE(result.ok()) << result.status();
+  EXPECT_TRUE(result->has_restored_groups);
+  EXPECT_THAT(result->kept_tenants, ElementsAre("web"));
+}
+
 // The volumes are from before a recovery, so the later state cannot be told from that of a recovered copy.
 class EarlierIncarnationTest : public NewerBackupTest {
  protected:
@@ -241,6 +255,20 @@ TEST_F(RollbackTest, EpochsOfABackupThatNoNodeHasStoredShowNoRestore) {
   restore_stopped_cluster({});
   expect_recovery(backup, /*allow_missing_nodes=*/false, kIgnoresLocks);
   EXPECT_EQ(fetch_map().groups[0].abandonment_epoch, 0);
+}
+
+// The last nodes to stop have stored epochs that the others lack.
+TEST_F(RollbackTest, NodesThatWereDownDuringTheBackupAreCurrentBesideOneRebootedNode) {
+  for (NodeId node = 0; node < kGroupSize; ++node) {
+    kill_node(node, node == 0 ? CrashKind::kPowerLoss : CrashKind::kKill);
+    run_for(2s);
+  }
+  const Bytes backup = fetch_backup().value();
+  mistakes_->restore_consensus({}, /*restart_controllers=*/true);
+  for (NodeId node = 0; node < kGroupSize; ++node) restart_node(node);
+  const Result<RecoveryResult> result = run_task(cluster_->get_admin().recover_state(backup, false));
+  ASSERT_TRUE(result.ok()) << result.status();
+  EXPECT_FALSE(result->has_restored_groups);
 }
 
 TEST_F(RollbackTest, ALaterRecoveryReplacesARunningOneWithItsOwnBackup) {
