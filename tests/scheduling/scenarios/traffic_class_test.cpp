@@ -129,9 +129,12 @@ duration = "12s"
   run.expect_exercised({"reservation", "limit"});
 }
 
+class TrafficClassIsolation : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Seed, TrafficClassIsolation, testing::Range(1, 4), testing::PrintToStringParamName());
+
 // The batch starts with thousands of small reads at once.
-TEST(TrafficClass, IsolatesInteractiveReadsWhileTheBatchSaturatesAGatewaysCpu) {
-  const SimulatedRun run(scenario::parse_scenario(R"(
+TEST_P(TrafficClassIsolation, HoldsWhileTheBatchSaturatesAGatewaysCpu) {
+  const SimulatedRun run(scenario::parse_scenario("seed = " + std::to_string(GetParam()) + R"(
 duration = "20s"
 cluster = { nodes = 9, disks_per_node = 2, gateways = 1, protocol = "s3" }
 cpu = { gateway = 0.3 }

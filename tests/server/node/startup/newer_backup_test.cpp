@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "control/placement/group_quorum.h"
 #include "server/node/startup/rollback_fixture.h"
 
@@ -78,6 +80,20 @@ TEST_F(NewerBackupTest, ALaterTenantTableAndOtherLocksShowARestoreWithoutADeclar
   ASSERT_TRUE(result.ok()) << result.status();
   EXPECT_TRUE(result->has_restored_groups);
   EXPECT_THAT(result->kept_tenants, ElementsAre("web"));
+}
+
+using KnownIssueUnstoredTenantChange = NewerBackupTest;
+
+TEST_F(KnownIssueUnstoredTenantChange, DisablesNoConfigurationOfCurrentVolumesUnasked) {
+  run_for(15s);
+  kill_data_path();
+  EXPECT_THAT(get_message(change_tenant({.action = TenantAction::kAddKey, .name = "tenant", .key_nonce = 1})),
+              HasSubstr("the change is committed"));
+  const Bytes backup = fetch_backup().value();
+  restore_stopped_cluster({});
+  const Result<RecoveryResult> result = run_task(cluster_->get_admin().recover_state(backup, false));
+  const bool are_configurations_disabled = result.ok() && result->has_restored_groups;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(are_configurations_disabled), "are_configurations_disabled");
 }
 
 // The volumes are from before a recovery, so the later state cannot be told from that of a recovered copy.
