@@ -46,7 +46,7 @@ PROGRAM_0_6_0 := build/4806fed6/build/bin/tierq
 
 test-known-issues: all $(PROGRAM_0_6_0)
 	scripts/install-dependencies.sh known-issues
-	ninja -C build -j $(JOBS) bin/qos_campaign
+	ninja -C build -j $(JOBS) bin/qos_campaign bin/fault_campaign
 	TIERQ_0_6_0=$(abspath $(PROGRAM_0_6_0)) \
 	  /usr/bin/python3 -B -m unittest discover --verbose --start-directory tests/independent/known_issues
 
