@@ -1,6 +1,6 @@
 # Figures of 0.8.0 on one machine
 
-[Performance](../docs/performance.md) has the comparison of 0f900a02 with 0.7.0. This entry has the rest, and what the figures do not explain.
+[2790](2790-figures-of-the-release-0.8.0.md#the-figures-that-these-replace) has the comparison of 0f900a02 with 0.7.0. This entry has the rest, and what the figures do not explain.
 All runs were real processes on 32 quiet cores, with modeled disks, in alternation. The machine's memory was written once beforehand, because first runs had been overloaded on fresh virtual machines.
 
 ## Against the first working version
