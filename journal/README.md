@@ -864,3 +864,44 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [2687](2687-lookups-without-a-quorum-filled-the-window.md) Lookups without a quorum stalled other tenants
 - [2688](2688-a-408-before-an-idle-close.md) A 408 before the close of an idle connection made clients fail
 - [2689](2689-charging-a-write-before-its-commit.md) Charging a write's limit before its commit broke reservations
+- [2700](2700-three-sides-divide-the-remainder.md) Three sides divide the remainder of a quota (L4, L5)
+- [2701](2701-a-backward-jump-of-all-clocks.md) A backward jump of all clocks expired objects early (L3)
+- [2702](2702-votes-revoke-the-lease-on-a-bucket.md) Votes revoke the lease on a deleted bucket (J7)
+- [2703](2703-a-stale-batch-outlived-its-rules.md) A stored batch of deletes outlived its rules (stale-expiry-batch)
+- [2704](2704-a-manifest-is-checked-every-three-seconds.md) A new manifest is checked every 3 s (J20)
+- [2705](2705-a-copy-with-the-date-of-its-source.md) A copy with the date of its source fails (J12)
+- [2706](2706-an-import-of-a-buckets-deletion.md) A write in CreateBucket does not make a bucket's deletion importable (J13)
+- [2707](2707-an-uncached-page-of-prefixes-began-anew.md) An uncached page of common prefixes began anew after each miss (cold-delimiter-listing)
+- [2720](2720-a-restore-to-before-a-recovery-revived-keys.md) A restore to before a recovery revived revoked keys (fixops-6)
+- [2721](2721-a-recovery-without-a-later-backup.md) A recovery without a later backup revived rules and ACLs (J1)
+- [2722](2722-orphaned-stripes-kept-the-health-critical.md) Orphaned stripes kept the health critical (operator-10)
+- [2723](2723-a-restore-undid-the-finalization.md) A restore undid the finalization, and revived an ACL (restore-across-upgrade)
+- [2724](2724-records-that-only-an-import-may-add.md) A returning node erased records that an import would have added (L1)
+- [2725](2725-four-cases-of-a-rollback-with-evidence.md) Four cases of a rollback with evidence (L2)
+- [2726](2726-reads-that-a-controller-confirms.md) Reads that a controller confirms (J10)
+- [2727](2727-tombstones-that-an-abandoned-group-keeps.md) Tombstones that an abandoned group keeps (J5)
+- [2728](2728-a-holder-that-starts-without-its-links.md) A holder that starts without its links
+- [2729](2729-a-write-count-in-each-registration.md) A write count in each registration (J6)
+- [2730](2730-one-reboot-disabled-configurations.md) One reboot disabled every ACL and rule (one-reboot-disables-configurations)
+- [2731](2731-a-reboot-disabled-configurations.md) A recovery after a power failure disabled every ACL and rule (reboot-disables-configurations)
+- [2735](2735-a-recovery-kept-the-stripes-of-interrupted-overwrites.md) A recovery after a power loss kept the stripes of interrupted overwrites
+- [2736](2736-an-import-drops-pending-collections.md) An import drops the pending collections of tail stripes (open)
+- [2737](2737-a-write-timed-out-beside-two-hung-devices.md) A write timed out beside two hung devices (open)
+- [2740](2740-one-slow-link-stopped-the-writes-of-three-racks.md) One slow link stopped the writes of three racks
+- [2741](2741-the-stop-check-ignored-spare-nodes.md) The stop check ignored nodes without slots
+- [2742](2742-refusing-decoded-ranges.md) Refusing decoded ranges (record-8, open)
+- [2743](2743-plain-downloads-starved-cheap-requests.md) GETs of a plain object starved the tenant's cheap requests (open)
+- [2760](2760-tests-for-the-known-issues.md) Tests for the known issues that had none
+- [2761](2761-promises-that-were-narrowed.md) The promises and checks that 0.7.0 had narrowed
+- [2762](2762-a-check-of-three-changed-tests.md) An independent check of changed tests
+- [2780](2780-the-release-on-600-nodes.md) The release on 600 nodes
+- [2781](2781-a-stopped-cluster-lost-its-ports.md) A stopped local cluster lost its ports
+- [2782](2782-requests-without-limit-share-were-refused-early.md) Requests without limit share were refused after 200 ms (class-early-slowdown)
+- [2783](2783-classes-took-the-room-for-first-requests.md) Traffic classes took the room for other tenants' first requests (classes-take-first-grants)
+- [2784](2784-a-half-closed-request-got-no-reply.md) A throttled anonymous request got no reply after a half-close (half-close-dropped)
+- [2785](2785-a-turn-was-one-grant-of-any-size.md) A class's turn for buffers was one grant of any size (turn-blocks-small-requests)
+- [2786](2786-snapshots-of-different-times.md) The manual allowed snapshots of different times (staggered-snapshots)
+- [2787](2787-a-read-spun-on-its-ended-call.md) A repair's read spun on a call that had ended
+- [2788](2788-a-short-queue-at-the-gateway-blamed-nodes.md) A short queue on a gateway's link still blamed healthy nodes (gateway-link-blames-nodes)
+- [2790](2790-figures-of-the-release-0.8.0.md) The figures of the release 0.8.0
+- [2791](2791-the-losses-at-the-release.md) The losses, wrong answers and holes at the release of 0.8.0

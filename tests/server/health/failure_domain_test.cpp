@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "control/client/map_client.h"
 #include "net/rpc/server.h"
@@ -211,6 +212,17 @@ TEST_F(SlowRackTest, AGatewayToWhichAllNodesAnswerLateReportsNone) {
     return monitoring::format_health(fetch_status()).find("answers too slowly") != std::string::npos;
   };
   EXPECT_FALSE(wait_until(is_node_named, 6s));
+}
+
+using KnownIssueSlowRack = SlowRackTest;
+
+TEST_F(KnownIssueSlowRack, WritesOfADistantGatewaySucceed) {
+  start_slow_cluster();
+  cluster_->get_gateway_process(0).set_link_fault({.round_trip = 30ms});
+  TaskScope tasks;
+  for (int key = 0; key < kWriteCount; ++key) tasks.spawn(write_object(key));
+  ASSERT_TRUE(wait_until([&] { return finished_count_ == kWriteCount; }));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count_, 0), "failure_count_");
 }
 
 TEST_F(SlowRackTest, NoWriteOmitsItsNinthShardWithoutALeader) {

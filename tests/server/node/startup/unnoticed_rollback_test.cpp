@@ -2,6 +2,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "server/monitoring/status_view.h"
 #include "server/node/startup/volume_fixture.h"
 #include "server/s3/schema.h"
 #include "storage/campaign/operator_mistakes.h"
@@ -400,25 +401,38 @@ TEST_F(UnnoticedRollbackTest, AnUnconfirmedDeleteSurvivesOnLateMembers) {
 
 // One snapshot has a confirmed record of the group that the other six lack. The parameter is whether the holders
 // return.
-class LaterSnapshotTest : public UnnoticedRollbackTest, public testing::WithParamInterface<bool> {};
+class LaterSnapshotTest : public UnnoticedRollbackTest, public testing::WithParamInterface<bool> {
+ protected:
+  void start_snapshots_of_two_ages() {
+    config_.node_count = kGroupSize + 2;
+    start_and_save_snapshots();
+    write_value("evidence");
+    run_for(2ms);
+    cluster_->save_disk_snapshot(snapshot_nodes_[0]);
+    write_value("new");
+    stop_members_and_writer();
+    start_snapshots();
+    run_for(30s);
+    EXPECT_EQ(read_value(), kUnavailable);
+  }
+};
 INSTANTIATE_TEST_SUITE_P(, LaterSnapshotTest, testing::Bool());
 
 TEST_P(LaterSnapshotTest, TheGroupWaitsUntilItsSilentHoldersReturnOrAreDeclaredLost) {
-  config_.node_count = kGroupSize + 2;
-  start_and_save_snapshots();
-  write_value("evidence");
-  run_for(2ms);
-  cluster_->save_disk_snapshot(snapshot_nodes_[0]);
-  write_value("new");
-  stop_members_and_writer();
-  start_snapshots();
-  run_for(30s);
-  EXPECT_EQ(read_value(), kUnavailable);
+  start_snapshots_of_two_ages();
   for (const NodeId node : current_nodes_)
     GetParam() ? restart_node(node)
                : expect_ok(run_task(cluster_->get_admin().change_node(node, NodeAction::kDeclareLost)));
   run_for(10s);
   EXPECT_EQ(read_value(), GetParam() ? "new" : "evidence");
+}
+
+using KnownIssueLaterSnapshot = LaterSnapshotTest;
+
+TEST_F(KnownIssueLaterSnapshot, TheStatusNamesTheWayOut) {
+  start_snapshots_of_two_ages();
+  const std::string health = monitoring::format_health(run_task(cluster_->get_admin().get_status()).value());
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(health.find("declare-lost"), std::string::npos), "declare-lost");
 }
 
 // The holders return after they have been replaced.
