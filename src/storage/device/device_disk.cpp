@@ -40,6 +40,9 @@ constexpr int kSmoothing = 8;
 constexpr int kCorrectionDivisor = 4;
 constexpr int kMaxChargeErrorRatio = 8;
 
+// A slice that exceeds its prediction by this much has stalled.
+constexpr Duration kMinStallTime = 1s;
+
 }  // namespace
 
 DeviceDisk::DeviceDisk(Runtime& runtime, std::unique_ptr<IoScheduler> scheduler, DiskProfile nominal_profile,
@@ -209,7 +212,8 @@ void DeviceDisk::update_model(TimePoint now) {
 void DeviceDisk::finish_dispatch(Dispatch& dispatch, Duration service_time, TimePoint now) {
   Io& io = *dispatch.io;
   in_flight_time_ -= dispatch.predicted_time;
-  if (uncharged_ == &dispatch) charge_scheduler(dispatch, service_time, now);
+  const bool has_stalled = service_time - dispatch.predicted_time >= kMinStallTime;
+  if (uncharged_ == &dispatch) charge_scheduler(dispatch, has_stalled ? dispatch.predicted_time : service_time, now);
   Duration& error = charge_errors_[static_cast<std::size_t>(io.io_class)];
   const Duration max_error = kMaxChargeErrorRatio * dispatch.predicted_time;
   error = std::clamp(error + service_time - dispatch.charged_time, -max_error, max_error);

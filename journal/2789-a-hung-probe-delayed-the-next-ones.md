@@ -1,0 +1,10 @@
+# A disk stayed failed after its hang had ended (leads-1)
+
+**Found by** the release's run of the case leads-1, whose set-up failed in 12 of 19 runs, mostly on a loaded machine: 40 s after a hang of 22 s, the disks had not rejoined. 0.7.0 passed that step in eight of eight runs.
+
+**Cause.** A stuck node issued no read, and had 21 s of service in the class `scrub`. The I/O that hung was a probe, and the scheduler charged that class for the whole hang. Its ceiling then held back the probes by which the disk rejoins.
+Only the later correction of a charge was bounded for a stall, and not the first charge. I first blamed the machine's load. Why 0.7.0, which has the same charge, passed was not traced.
+
+**Fix.** A slice that exceeds its prediction by a second is charged its prediction. That also spares a tenant the debt for a hang.
+
+**Test.** `DeviceDiskTest.AProbeThatHangsDoesNotDelayTheNextOnes` fails without the fix.
