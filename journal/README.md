@@ -903,5 +903,7 @@ code of its time; `docs/` has the current ones. Entries from 200 on belong to ve
 - [2786](2786-snapshots-of-different-times.md) The manual allowed snapshots of different times (staggered-snapshots)
 - [2787](2787-a-read-spun-on-its-ended-call.md) A repair's read spun on a call that had ended
 - [2788](2788-a-short-queue-at-the-gateway-blamed-nodes.md) A short queue on a gateway's link still blamed healthy nodes (gateway-link-blames-nodes)
+- [2789](2789-a-hung-probe-delayed-the-next-ones.md) A disk stayed failed after its hang had ended (leads-1)
 - [2790](2790-figures-of-the-release-0.8.0.md) The figures of the release 0.8.0
 - [2791](2791-the-losses-at-the-release.md) The losses, wrong answers and holes at the release of 0.8.0
+- [2792](2792-the-release-checks-of-0.8.0.md) The release checks of 0.8.0
