@@ -40,8 +40,9 @@ constexpr int kSmoothing = 8;
 constexpr int kCorrectionDivisor = 4;
 constexpr int kMaxChargeErrorRatio = 8;
 
-// A slice that exceeds its prediction by this much has stalled.
-constexpr Duration kMinStallTime = 1s;
+// A slice that exceeds its prediction by this much has stalled. A hard disk may retry a sector for 7 s, which is
+// service, and a node fails a disk that hangs for 10 s.
+constexpr Duration kMinStallTime = 9s;
 
 }  // namespace
 

@@ -284,23 +284,31 @@ TEST_F(DeviceDiskTest, AHangRaisesTheQuotes) {
   EXPECT_GE(disk_->estimate_wait(IoClass::kGold), 4500ms);
 }
 
-// A disk that has failed by hanging rejoins once its probes pass.
-TEST_F(DeviceDiskTest, AProbeThatHangsDoesNotDelayTheNextOnes) {
-  create_disk(kHardDisk, {.speed = kHardDisk});
-  disk_->set_slowdown(1e6);
-  submit_io({.io_class = IoClass::kScrub});
-  for (int step = 0; step < 80; ++step) {
-    disk_->run_maintenance();
-    simulator_.run_for(250ms);
+class DelayedScrubTest : public DeviceDiskTest {
+ protected:
+  // Returns whether a read of the class `scrub` is served within 2 s after one that took `delay`.
+  bool is_served_after_delay(Duration delay) {
+    create_disk(kHardDisk, {.speed = kHardDisk});
+    disk_->set_slowdown(1e6);
+    submit_io({.io_class = IoClass::kScrub});
+    for (Duration time{}; time < delay; time += 250ms) {
+      disk_->run_maintenance();
+      simulator_.run_for(250ms);
+    }
+    disk_->set_slowdown(1);
+    simulator_.run_for(100ms);
+    EXPECT_GE(get_service_seconds(IoClass::kScrub), to_seconds(delay));
+    const std::size_t earlier_count = served_count_;
+    submit_io({.io_class = IoClass::kScrub, .timeout = 2s});
+    simulator_.run_for(2s);
+    return served_count_ > earlier_count;
   }
-  disk_->set_slowdown(1);
-  simulator_.run_for(100ms);
-  ASSERT_GT(get_service_seconds(IoClass::kScrub), 15);
-  const std::size_t earlier_count = served_count_;
-  submit_io({.io_class = IoClass::kScrub, .timeout = 2s});
-  simulator_.run_for(2s);
-  EXPECT_EQ(served_count_, earlier_count + 1);
-}
+};
+
+// A disk that has failed by hanging rejoins once its probes pass.
+TEST_F(DelayedScrubTest, AHangDoesNotDelayTheNextProbe) { EXPECT_TRUE(is_served_after_delay(10s)); }
+
+TEST_F(DelayedScrubTest, ASlowSectorCountsAgainstTheCeiling) { EXPECT_FALSE(is_served_after_delay(7s)); }
 
 // The parameter is the configured speed over the actual one.
 class WrongProfileTest : public DeviceDiskTest, public testing::WithParamInterface<double> {};
